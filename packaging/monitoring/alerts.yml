@@ -95,11 +95,23 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has the only current copy of volumes with a standby"
       - alert: CellfsStandbysInSameZone
-        expr: cellfs_same_zone_standby_volumes > 0
+        expr: cellfs_unprotected_volumes{reason="one_zone"} > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Volumes on {{ $labels.node }} have both copies in one zone"
+          summary: "{{ $value }} volumes have both copies in one zone"
+      - alert: CellfsCopiesMissing
+        expr: cellfs_unprotected_volumes{reason=~"no_standby|silent_replica"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes lack a standby or a read-only copy"
+      - alert: CellfsSlowHardware
+        expr: cellfs_slow_devices > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disks or links are far slower than their peers"
       - alert: CellfsFailoverBlocked
         expr: cellfs_volumes{state="awaiting_failover"} > 0
         for: 2m

@@ -26,6 +26,7 @@ Result<LocationServerConfig> read_location_server_config(const ConfigTable& pare
   LocationServerConfig config{
       .data_directory = table.get_path("data_directory"),
       .root_server = table.get_string("root_server", ""),
+      .protects_new_cell = table.get_bool("protects_new_cell", false),
       .signing_key_file = table.get_path("token_signing_key_file",
                                          table.get_file_path().parent_path() / "token-signing.key"),
       .keytab_file = table.get_path("kerberos_keytab_file", Path()),

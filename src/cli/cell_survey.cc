@@ -1,5 +1,7 @@
 #include "cli/cell_survey.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "base/metrics.h"
@@ -56,6 +58,7 @@ class Surveyor {
     tasks.push_back(query_registered_nodes());
     tasks.push_back(query_majority());
     tasks.push_back(query_jobs());
+    tasks.push_back(query_protection());
     co_await wait_for_all(std::move(tasks));
     if (token_error_ && !is_token_accepted_) co_return std::unexpected(*token_error_);
     // [[servers]] still lists a removed server. Its node may remain as a backup host.
@@ -135,6 +138,10 @@ class Surveyor {
     }
   }
 
+  Task<> query_protection() {
+    survey_.protection = co_await context_.location.read<pb::GetProtectionStatus>({}, deadline_);
+  }
+
   Context& context_;
   TimePoint deadline_;
   CellSurvey survey_;
@@ -148,6 +155,40 @@ class Surveyor {
 bool CellSurvey::is_ready() const {
   return majority && !lacks_root_volume && !nodes.empty() &&
          std::ranges::all_of(nodes, [](const auto& item) { return item.second.status.is_ready(); });
+}
+
+Result<> CellSurvey::check_protection() const {
+  const bool are_in_sync = std::ranges::all_of(nodes, [](const auto& item) {
+    const pb::ServerStatus& status = item.second.status;
+    return count_volumes(status, "out_of_sync", "cellfs_standby_volumes") == 0 &&
+           count_volumes(status, "awaiting_failover") == 0 &&
+           sum_metric(status, "cellfs_pending_standby_copies") == 0;
+  });
+  if (!are_in_sync)
+    return make_error(ErrorCode::kTimeout, "the standbys did not get in sync in time");
+  // A location server of 0.5.0 lacks the method.
+  if (!protection && protection.error().code == ErrorCode::kUnsupported) return {};
+  if (!protection) return make_error(ErrorCode::kTimeout, "{}", protection.error().message);
+  const pb::ProtectionStatus& status = protection->status();
+  for (const auto& [sample, condition] :
+       {std::pair(&status.without_standby(), "have no standby"),
+        std::pair(&status.out_of_sync(), "have a standby that is out of sync"),
+        std::pair(&status.in_one_zone(), "have both copies in one zone"),
+        std::pair(&status.with_lost_replica(), "have a read-only copy on a server that is down"),
+        std::pair(&status.away_from_home(), "are not back on their restarted server")}) {
+    if (sample->count() == 0) continue;
+    return make_error(ErrorCode::kTimeout, "{} volumes still {}, such as {}", sample->count(),
+                      condition, fmt::join(sample->names(), ", "));
+  }
+  return {};
+}
+
+uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
+                       std::string_view metric_name) {
+  for (const pb::Metric& metric : status.metrics()) {
+    if (metric.name() == metric_name && metric.labels().at("state") == state) return metric.value();
+  }
+  return 0;
 }
 
 Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline) {

@@ -6,6 +6,7 @@
 #include "cli/context.h"
 #include "cli/zone_warning.h"
 #include "proto/control.pb.h"
+#include "proto/placement.pb.h"
 #include "proto/supervisor.pb.h"
 
 namespace cellfs::cli {
@@ -20,6 +21,9 @@ struct SurveyedNode {
 struct CellSurvey {
   // True if the location database has a majority and a root volume, and every node serves.
   bool is_ready() const;
+  // kTimeout, with the cause, unless every volume has the copies that it should have, where it
+  // should have them. Only then can a further server restart without an outage.
+  Result<> check_protection() const;
 
   std::map<std::string, SurveyedNode> nodes;
   std::vector<std::string> location_members;
@@ -27,7 +31,12 @@ struct CellSurvey {
   Result<> majority;
   bool lacks_root_volume = false;
   std::optional<pb::ListJobs::Reply> jobs;  // The first page.
+  Result<pb::GetProtectionStatus::Reply> protection;
 };
+
+// The value of `metric_name` with the label `state`.
+uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
+                       std::string_view metric_name = "cellfs_volumes");
 
 // Asks every node at once: those in [[servers]] and those that the location database knows. Returns
 // at `deadline` at the latest, and fails only if the caller's token is refused.

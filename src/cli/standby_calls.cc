@@ -1,11 +1,10 @@
 #include "cli/standby_calls.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
-#include "cli/bulk_outcome.h"
 #include "cli/volume_calls.h"
 #include "proto/maintenance.pb.h"
+#include "proto/placement.pb.h"
 #include "proto/standby.pb.h"
 
 namespace cellfs::cli {
@@ -16,7 +15,7 @@ using client::Consistency;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kProbeTimeout = 10s;
-constexpr size_t kChangeConcurrency = 64;
+constexpr Duration kAssignmentTimeout = 5s;
 
 Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry) {
   const auto reply = co_await context.location.list_servers(Consistency::kLinearizable,
@@ -43,30 +42,31 @@ Task<Result<>> check_primary_answers(Context& context, const pb::VolumeEntry& en
                        reply.error().message);
 }
 
-Task<> assign_standby(Context& context, const pb::VolumeEntry& entry, BulkOutcome& outcome) {
-  pb::SetStandby::Request request;
-  request.set_volume_id(entry.id());
-  const auto reply =
-      co_await context.location.write<pb::SetStandby>(request, Clock::now() + kServerOutageTimeout);
-  if (reply) outcome.add_success(entry.name());
-  if (!reply && reply.error().code != ErrorCode::kNoSuchVolume) outcome.add_failure(reply.error());
-}
-
 }  // namespace
 
-Task<Result<>> add_missing_standbys(Context& context) {
-  CO_TRY_ASSIGN(auto entries, co_await context.location.list_volumes("", Consistency::kLinearizable,
-                                                                     context.get_deadline()));
-  std::erase_if(entries, [](const pb::VolumeEntry& entry) { return entry.has_standby(); });
-  BulkOutcome outcome;
-  co_await run_concurrently(entries.size(), kChangeConcurrency, [&](size_t index) {
-    return assign_standby(context, entries[index], outcome);
-  });
-  const Result<> result = outcome.report_failures();
-  if (result) co_return {};
-  co_return make_error(ErrorCode::kOutcomeUnknown,
-                       "the default is on, but not every volume has a standby: {}",
-                       result.error().message);
+Task<Result<>> wait_for_assigned_standbys(Context& context) {
+  uint64_t min_count = UINT64_MAX;
+  TimePoint advance_time = Clock::now();
+  for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    CO_TRY_ASSIGN(const auto reply, co_await context.location.read<pb::GetProtectionStatus>(
+                                        {}, Clock::now() + kServerOutageTimeout));
+    if (!reply.status().enforces_standbys()) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "only new volumes get a standby: upgrade every location server, and "
+                           "repeat the command");
+    }
+    const pb::VolumeSample& volumes = reply.status().without_standby();
+    if (volumes.count() == 0) co_return {};
+    if (volumes.count() < min_count) advance_time = Clock::now();
+    min_count = std::min(min_count, volumes.count());
+    if (Clock::now() >= advance_time + kAssignmentTimeout) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "the default is on, but not every volume has a standby: no other "
+                           "running file server can take one of {} volumes yet, such as {}",
+                           volumes.count(), volumes.names(0));
+    }
+    co_await context.loop.sleep_for(interval);
+  }
 }
 
 Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server) {

@@ -10,7 +10,7 @@ namespace cellfs::cli {
 // Without --timeout, it waits as long as both servers run. kOutcomeUnknown if it stops waiting.
 Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server);
 
-// Gives a standby to each volume without one, and does not wait for the fills.
-Task<Result<>> add_missing_standbys(Context& context);
+// Waits until the planner has given every volume a standby, but not for the fills.
+Task<Result<>> wait_for_assigned_standbys(Context& context);
 
 }  // namespace cellfs::cli

@@ -22,26 +22,6 @@ constexpr Duration kMaxJobIdleTime = 30s;
 constexpr size_t kMaxRowCount = 15;
 constexpr size_t kMaxNameCount = 4;
 
-uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
-                       std::string_view metric_name = "cellfs_volumes") {
-  for (const pb::Metric& metric : status.metrics()) {
-    if (metric.name() == metric_name && metric.labels().at("state") == state) {
-      return metric.value();
-    }
-  }
-  return 0;
-}
-
-// Only then can a further server restart without an outage.
-bool are_standbys_in_sync(const CellSurvey& survey) {
-  return std::ranges::all_of(survey.nodes, [](const auto& item) {
-    const pb::ServerStatus& status = item.second.status;
-    return count_volumes(status, "out_of_sync", "cellfs_standby_volumes") == 0 &&
-           count_volumes(status, "awaiting_failover") == 0 &&
-           sum_metric(status, "cellfs_pending_standby_copies") == 0;
-  });
-}
-
 Json describe_node(const SurveyedNode& node) {
   const pb::ServerStatus& status = node.status;
   const pb::RecentLoad& load = node.supervisor.load();
@@ -272,7 +252,7 @@ class ShowStatus : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_flag("--all", shows_all_, "List every node of a large cell");
     arguments.add_flag("--wait", waits_,
-                       "First wait for a majority, every node and every standby, or fail");
+                       "First wait for a majority, every node and every protective copy, or fail");
   }
 
   Task<Result<>> run(Context& context) override {
@@ -281,7 +261,7 @@ class ShowStatus : public CellCommand {
     while (true) {
       CO_TRY_ASSIGN(
           survey, co_await survey_cell(context, waits_ ? Clock::now() + kSurveyTimeout : deadline));
-      if (!waits_ || (survey.is_ready() && are_standbys_in_sync(survey)) ||
+      if (!waits_ || (survey.is_ready() && survey.check_protection()) ||
           Clock::now() >= deadline)
         break;
       co_await context.loop.sleep_for(kWaitInterval);
@@ -291,8 +271,7 @@ class ShowStatus : public CellCommand {
     if (!waits_) co_return {};
     if (!survey.is_ready())
       co_return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
-    if (are_standbys_in_sync(survey)) co_return {};
-    co_return make_error(ErrorCode::kTimeout, "the standbys did not get in sync in time");
+    co_return survey.check_protection();
   }
 
   bool shows_all_ = false;

@@ -208,13 +208,14 @@ class RemoveStandby : public VolumeCommand {
   }
 };
 
-// Off by default, because a standby doubles a volume's storage. Turn it on where a server's failure
-// must neither stop users nor lose their writes. See journal/standby.md.
+// The cell's protection policy. It is off in a local or an upgraded cell, because a standby doubles
+// a volume's storage. Turn it on where a server's failure must neither stop users nor lose their
+// writes. See journal/standby.md.
 class SetStandbyDefault : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_optional(
         "STATE", state_,
-        "on or off; default: show it. Off in a new cell, because a standby doubles the storage");
+        "on or off; default: show it. A standby doubles the storage");
   }
 
   Task<Result<>> run(Context& context) override {
@@ -227,7 +228,7 @@ class SetStandbyDefault : public CellCommand {
                                         request, context.get_deadline()));
     print_result({{"default_standby", reply.is_enabled()}}, context.options.prints_json);
     if (state_ != "on") co_return {};
-    co_return co_await add_missing_standbys(context);
+    co_return co_await wait_for_assigned_standbys(context);
   }
 
   std::string state_;

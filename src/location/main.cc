@@ -8,6 +8,7 @@
 #include "location/fatal_error.h"
 #include "location/load/replica_controller.h"
 #include "location/member_service.h"
+#include "location/planner/planner_service.h"
 #include "location/root_volume.h"
 #include "rpc/server/audit_file.h"
 #include "rpc/server/control_server.h"
@@ -68,22 +69,29 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
                                        database_service);
   MemberService member_service(config.node.name, credentials, consensus, replica, database_service,
                                directory);
+  PlannerService planner_service(consensus, replica, database_service, activity, *identity);
   rpc::Server server(std::move(options));
   database_service.add_handlers(server);
   member_service.add_handlers(server);
+  planner_service.add_handlers(server);
   exit_on_error(credential_service.add_handlers(server));
 
   replica.start();
   replica.get_loop().post([&] {
     spawn_task(database_service.run_periodic_work(config.node, *identity, claims));
-    spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server));
+    spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server,
+                                  settings.protects_new_cell));
+    spawn_task(planner_service.run_rounds());
     spawn_task(control_temporary_replicas(
         consensus, replica, database_service, *identity,
         {settings.max_temporary_replica_count, settings.temporary_replica_idle_timeout}));
   });
   exit_on_error(server.start());
   const auto control_server = rpc::start_control_server(
-      config, server, [&](pb::ServerStatus& status) { member_service.collect_status(status); });
+      config, server, [&](pb::ServerStatus& status) {
+ member_service.collect_status(status);
+ planner_service.collect_status(status);
+ });
   if (!control_server) exit_process(std::unexpected(control_server.error()));
   wait_for_stop_signal();
   exit_process({});

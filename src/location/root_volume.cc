@@ -18,10 +18,24 @@ pb::CreateVolumes::Request make_request(const std::string& server) {
   return request;
 }
 
+// The policy comes first, because the root volume ends the attempts.
+Task<Result<>> initialize_cell(DatabaseService& service, auth::Identity owner, std::string server,
+                               bool is_protected) {
+  const TimePoint deadline = Clock::now() + kAttemptTimeout;
+  if (is_protected) {
+    pb::SetStandbyDefault::Request request;
+    request.mutable_request_id()->set_client_id(generate_random_id());
+    request.set_is_enabled(true);
+    CO_TRY(co_await service.write<pb::SetStandbyDefault>(owner, request, deadline));
+  }
+  CO_TRY(co_await service.write<pb::CreateVolumes>(owner, make_request(server), deadline));
+  co_return {};
+}
+
 }  // namespace
 
 Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseService& service,
-                          std::string server) {
+                          std::string server, bool is_protected) {
   const auth::Identity owner{
       .user = auth::kInitialAdministrator, .name = "admin", .role_mask = 1U << pb::ROLE_OPERATOR};
   const auto is_new_cell = [&] { return replica.get_database().counters.last_volume_id() == 0; };
@@ -34,8 +48,7 @@ Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseServic
   while (true) {
     co_await replica.wait_until([&] { return !is_new_cell() || can_create(); }, TimePoint::max());
     if (!is_new_cell()) co_return;
-    const auto reply = co_await service.write<pb::CreateVolumes>(owner, make_request(server),
-                                                                 Clock::now() + kAttemptTimeout);
+    const auto reply = co_await initialize_cell(service, owner, server, is_protected);
     if (!reply) log_warning("cannot create {} yet: {}", kRootVolumeName, reply.error().message);
     co_await replica.get_loop().sleep_for(kRetryDelay);
   }

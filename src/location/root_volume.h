@@ -7,6 +7,6 @@ namespace cellfs::location {
 // Creates the root volume of a new cell as soon as the file server `server` has registered. Returns
 // once the cell has had any volume. Runs on the replica's loop.
 Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseService& service,
-                          std::string server);
+                          std::string server, bool is_protected);
 
 }  // namespace cellfs::location

@@ -162,6 +162,7 @@ Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimeP
   CO_TRY_ASSIGN(const auto listing,
                 co_await location.list_servers(Consistency::kAnyMember, deadline));
   database.set_adds_standbys(listing.adds_standbys());
+  database.set_enforces_standbys(listing.enforces_standbys());
   for (const pb::ServerEntry& server : listing.servers()) {
     if (server.is_draining()) database.add_draining_servers(server.name());
   }
@@ -177,6 +178,7 @@ Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport data
   part.set_cell_incarnation(std::max<uint64_t>(1, database.cell_incarnation()));
   *part.mutable_token_keys() = database.token_keys();
   part.set_adds_standbys(database.adds_standbys());
+  part.set_enforces_standbys(database.enforces_standbys());
   *part.mutable_draining_servers() = database.draining_servers();
   const size_t record_count = std::max(database.volumes_size(), database.principals_size());
   for (size_t offset = 0; offset <= record_count; offset += kLocationBatchSize) {

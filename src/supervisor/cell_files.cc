@@ -126,6 +126,7 @@ std::string format_node_config(const Inventory& inventory, const InventoryNode& 
   for (const auto& [name, contents] : node.sections) {
     text += fmt::format("\n[{}]\n", name);
     if (name == "location_server") text += format_root_server(inventory);
+    if (name == "location_server" && inventory.is_protected) text += "protects_new_cell = true\n";
     text += contents + "\n";
   }
   return text;

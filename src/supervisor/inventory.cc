@@ -59,6 +59,10 @@ InventoryNode read_node(const ConfigTable& table) {
       section.has_key("root_server")) {
     section.reject_value("root_server", "the first file server gets the root volume");
   }
+  if (const ConfigTable section = table.get_table("location_server");
+      section.has_key("protects_new_cell")) {
+    section.reject_value("protects_new_cell", "set default_standby at the top of the inventory");
+  }
   const int default_port = is_file_server ? 7100 : is_location_server ? 7110 : 7120;
   node.port = table.get_integer("port", 1, 65536 - kPortsPerNode, default_port);
   return node;
@@ -81,6 +85,11 @@ Result<Inventory> load_inventory(const Path& path) {
       })) {
     root.reject_value("nodes", "at least one node needs a location_server table");
   }
+  const auto file_server_count = std::ranges::count_if(
+      inventory.nodes, [](const auto& node) { return node.sections.contains("file_server"); });
+  inventory.is_protected = root.get_bool("default_standby", file_server_count >= 2);
+  if (inventory.is_protected && file_server_count < 2)
+    root.reject_value("default_standby", "standbys need at least two file servers");
   TRY(root.check_keys());
   return inventory;
 }

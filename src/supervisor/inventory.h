@@ -25,6 +25,7 @@ struct InventoryNode {
 
 struct Inventory {
   std::string cell_name;
+  bool is_protected = false;  // The new cell gives every volume a standby.
   std::vector<InventoryNode> nodes;
 };
 

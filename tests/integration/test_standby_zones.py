@@ -34,11 +34,15 @@ def list_zone_problems(cell):
             if "own zone" in problem["description"]]
 
 
-def test_status_reports_a_standby_in_the_same_zone_until_a_balance(cell):
+def test_standby_in_the_same_zone_is_reported_until_it_can_leave(cell):
+    for node in ("file-2", "file-3"):
+        cell.kill_node(node)
     name = create_volume(cell, "file-0", "file-1")
-    (problem,) = wait_until(lambda: list_zone_problems(cell))
-    assert name in problem["description"] and "cellfs balance" in problem["remedy"]
-    cell.run("balance")
+    wait_until(lambda: [problem for problem in list_zone_problems(cell)
+                        if name in problem["description"]])
+    for node in ("file-2", "file-3"):
+        cell.start_node(node)
+    cell.run("status", "--wait")
     assert {ZONES[server] for server in get_servers(cell, name)} == {"north", "south"}
     wait_until(lambda: not list_zone_problems(cell))
 

@@ -20,6 +20,7 @@ struct Transaction {
     return command.rule_version() >= version &&
            (version <= 2 || get_common_rule_version(database) >= version);
   }
+  bool has_planner() const { return has_rule_version(kPlannerRuleVersion); }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.
   bool is_caller(int32_t id) const {
@@ -82,6 +83,7 @@ Reply<pb::SetStandbyDefault> execute(const Transaction& transaction,
                                      const pb::SetStandbyDefault::Request& request);
 Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
                                          const pb::ProposeStandbyChanges::Request& request);
+Reply<pb::ApplyPlan> execute(const Transaction& transaction, const pb::ApplyPlan::Request& request);
 
 template <typename... Methods>
 struct MethodList {
@@ -99,6 +101,7 @@ using WriteMethods =
 // Their replies hold claims. The member that received the call signs them, so no token is stored.
 using SigningWriteMethods = MethodList<pb::IssueTokens, pb::InviteServer>;
 // Only members issue these, so no server has a handler for them.
-using InternalWriteMethods = MethodList<pb::ChangeTemporaryReplicas, pb::SkipLostNumbers>;
+using InternalWriteMethods =
+    MethodList<pb::ChangeTemporaryReplicas, pb::ApplyPlan, pb::SkipLostNumbers>;
 
 }  // namespace cellfs::location

@@ -58,7 +58,9 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
   }
   database.token_keys = part.token_keys();
   refuse_tokens_of_lost_users(transaction);
-  if (part.adds_standbys()) counters.set_adds_standbys(true);
+  if (part.adds_standbys() || transaction.has_planner())
+    counters.set_adds_standbys(part.adds_standbys());
+  if (transaction.has_planner()) counters.set_enforces_standbys(part.enforces_standbys());
   for (const std::string& name : part.draining_servers()) {
     if (!find_file_server(database, name)) continue;
     pb::ServerEntry& server = database.servers.at(name);
@@ -136,6 +138,8 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry,
   }
   entry.clear_promoted_term();
   entry.clear_former_standby();
+  entry.clear_next_standby_server();
+  entry.clear_home_server();
   if (entry.has_standby()) {
     std::string server = entry.standby().server();
     if (server == entry.server() || !find_file_server(database, server))

@@ -68,6 +68,7 @@ Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Reques
   pb::Job& job = attach_job(transaction, entry, request.kind());
   job.set_target_server(request.target_server());
   job.set_target_store_id(request.target_store_id());
+  entry.clear_next_standby_server();
   // The target drops such a standby, so a delayed proposal must not mark it in sync.
   if (request.target_server() == entry.standby().server() && !entry.standby().is_in_sync()) {
     end_standby_term(entry, transaction.database.allocate_generation());

@@ -33,6 +33,7 @@ void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
   if (job.kind() == pb::JOB_KIND_MOVE && job.server() != entry.server())
     return;  // The move's target was promoted as the standby.
   entry.clear_promoted_term();
+  entry.clear_home_server();
   if (completion.store_id() != 0) entry.set_store_id(completion.store_id());
   if (job.kind() == pb::JOB_KIND_MOVE) entry.set_server(job.target_server());
   if (job.kind() == pb::JOB_KIND_RESTORE) {
@@ -68,6 +69,12 @@ Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& ex
 }
 
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
+  if (entry.job().is_handover() && !entry.standby().is_in_sync()) {
+    const uint64_t id = entry.id();
+    fail_job(database, std::move(entry),
+             make_error(ErrorCode::kUnavailable, "the standby is no longer in sync"));
+    return *database.volumes.find_by_id(id);
+  }
   entry.set_generation(database.allocate_generation());
   entry.clear_lost_generation();
   return database.volumes.put(std::move(entry));
@@ -99,6 +106,15 @@ void add_configured_replica(pb::VolumeEntry& entry, const std::string& server) {
   replica->clear_is_temporary();
   replica->clear_fill_server();
   replica->clear_replaced_server();
+}
+
+void remove_replica(pb::VolumeEntry& entry, const std::string& server) {
+  auto& replicas = *entry.mutable_replicas();
+  const pb::ReplicaEntry* removed = find_element(replicas, server, &pb::ReplicaEntry::server);
+  if (!removed) return;
+  if (auto* replacement = find_element(replicas, server, &pb::ReplicaEntry::replaced_server))
+    replacement->set_replaced_server(removed->replaced_server());
+  erase_elements(replicas, [&](const auto& replica) { return replica.server() == server; });
 }
 
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,

@@ -20,12 +20,15 @@ bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness&
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
 // kStale if `expected_name` is neither empty nor the entry's.
 Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& expected_name);
+// Also fails a handover whose standby is no longer in sync.
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
 // Stores a change that nobody has requested. An entry that a vouch has lost still replaces it.
 const pb::VolumeEntry& store_automatic_change(const Transaction& transaction,
                                               pb::VolumeEntry entry);
 // Does nothing if `server` has a configured copy. A temporary one becomes configured.
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
+// If the removed copy was itself a replacement, its own replacement takes that over.
+void remove_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
                                 size_t count);
 void store_principal(Database& database, pb::Principal principal);
@@ -40,11 +43,15 @@ bool has_orphaned_job(const Database& database, const pb::VolumeEntry& entry);
 // Whether no server can come back with the read-write volume's contents.
 bool has_lost_store(const Database& database, const pb::VolumeEntry& entry);
 Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry);
+void store_server(Database& database, pb::ServerEntry server);
 // Records a store's registration. Its position never falls.
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported);
 
 // Starts a term with an out-of-sync standby on `server`, or with none if that is empty.
 void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server);
+// The same, and the last standby that was in sync keeps its copy.
+void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
+                     const std::string& server);
 // Replaces the out-of-sync standby of a volume that has moved into that standby's zone.
 void separate_standby_zone(const Transaction& transaction, uint64_t volume_id);
 // kConflict if the standby is in sync, and the volume's server is silent or has lost its store.

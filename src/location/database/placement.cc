@@ -16,6 +16,7 @@ namespace {
 // Lower is better.
 struct Score {
   bool is_unresponsive = false;
+  bool is_slow = false;
   size_t failure_rank = 0;  // Highest for the server that failed last.
   bool is_nearly_full = false;
   size_t zone_replica_count = 0;
@@ -39,6 +40,15 @@ std::pair<uint64_t, uint64_t> sum_space(const pb::ServerEntry& server) {
   return {capacity_bytes, used_bytes};
 }
 
+// Whether it has a slow link, or no disk with free space besides slow ones.
+bool is_slow_server(const pb::ServerEntry& server) {
+  const auto is_preferred = [](const pb::StoreEntry& store) {
+    return !store.is_slow() && !store.is_retired() && store.used_bytes() < store.capacity_bytes();
+  };
+  return server.has_slow_link() || (std::ranges::any_of(server.stores(), &pb::StoreEntry::is_slow) &&
+                                    std::ranges::none_of(server.stores(), is_preferred));
+}
+
 std::optional<Score> score_server(const Transaction& transaction, const pb::VolumeEntry& entry,
                                   const pb::ServerEntry& server) {
   const Database& database = transaction.database;
@@ -48,7 +58,9 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
   const auto& unresponsive = transaction.command.unresponsive_servers();
   const uint64_t volume_count = database.volumes.get_feed(server.name()).get_volume_count();
   Score score{
-      .is_unresponsive = std::count(unresponsive.begin(), unresponsive.end(), server.name()) > 0,
+      .is_unresponsive = std::count(unresponsive.begin(), unresponsive.end(), server.name()) > 0 ||
+                         (server.is_stopping() && transaction.has_planner()),
+      .is_slow = is_slow_server(server),
       .is_nearly_full = used_bytes > capacity_bytes / 100 * client::kNearlyFullPercent,
       .is_busy = std::ranges::count(transaction.command.busy_servers(), server.name()) > 0,
       .is_in_source_zone =
@@ -68,7 +80,7 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
 
 bool can_store_copy(const pb::ServerEntry& server, uint64_t byte_count) {
   const auto [capacity_bytes, used_bytes] = sum_space(server);
-  return !server.is_draining() &&
+  return !server.is_draining() && !is_slow_server(server) &&
          client::has_space_for_copy(capacity_bytes, used_bytes, byte_count);
 }
 

@@ -16,14 +16,6 @@ std::string serialize_without_usage(pb::ServerEntry server) {
   return server.SerializeAsString();
 }
 
-void store_server(Database& database, pb::ServerEntry server) {
-  pb::ServerEntry& stored = database.servers[server.name()];
-  if (serialize_without_usage(stored) != serialize_without_usage(server)) {
-    database.counters.set_servers_generation(database.allocate_generation());
-  }
-  stored = std::move(server);
-}
-
 void erase_server(Database& database, const std::string& name, bool records_removal) {
   database.servers.erase(name);
   if (records_removal && !find_element(database.counters.removed_servers(), name))
@@ -52,6 +44,7 @@ Result<> drop_lost_copies(const Transaction& transaction, const std::string& ser
       start_removal(transaction, std::move(entry));
       continue;
     }
+    if (entry.next_standby_server() == server) entry.clear_next_standby_server();
     if (entry.former_standby().server() == server) entry.clear_former_standby();
     if (entry.standby().server() == server)
       assign_standby(database, entry, choose_standby_server(transaction, entry).value_or(""));
@@ -81,7 +74,9 @@ Result<> check_retirement_conditions(const Transaction& transaction,
     const bool has_arrived = generation > request.empty_generation() &&
                              (entry->store_id() == request.store_id() ||
                               entry->standby().store_id() == request.store_id());
-    const bool is_arriving = entry->job().target_server() == server ||
+    const uint64_t target_store_id = transaction.has_planner() ? entry->job().target_store_id() : 0;
+    const bool is_arriving = (entry->job().target_server() == server &&
+                              (target_store_id == 0 || target_store_id == request.store_id())) ||
                              (entry->job().server() == server && entry->store_id() == 0);
     if (has_arrived || is_arriving) {
       return make_error(
@@ -114,12 +109,21 @@ bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness&
           is_skipped_generation(counters, seen.applied_index()));
 }
 
+void store_server(Database& database, pb::ServerEntry server) {
+  pb::ServerEntry& stored = database.servers[server.name()];
+  if (serialize_without_usage(stored) != serialize_without_usage(server)) {
+    database.counters.set_servers_generation(database.allocate_generation());
+  }
+  stored = std::move(server);
+}
+
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
   pb::StoreEntry* store =
       find_element(*server.mutable_stores(), reported.store_id(), &pb::StoreEntry::store_id);
   if (!store) store = server.add_stores();
   const pb::StoreEntry known = std::exchange(*store, reported);
   store->set_is_retired(known.is_retired());
+  store->set_is_slow(known.is_slow());
   if (std::pair(known.incarnation(), known.durable_position()) >
       std::pair(reported.incarnation(), reported.durable_position())) {
     store->set_incarnation(known.incarnation());
@@ -143,6 +147,11 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
   }
   pb::ServerEntry server = reported;
   server.set_is_draining(reply.previous().is_draining());
+  server.set_has_slow_link(reply.previous().has_slow_link());
+  if (server.is_stopping() && transaction.has_planner()) {
+    const int64_t stop_time_ns = reply.previous().stop_time_ns();
+    server.set_stop_time_ns(stop_time_ns != 0 ? stop_time_ns : transaction.command.time_ns());
+  }
   *server.mutable_stores() = reply.previous().stores();
   // A store that is no longer reported offers no space.
   for (pb::StoreEntry& store : *server.mutable_stores()) {

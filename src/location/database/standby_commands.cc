@@ -9,20 +9,18 @@
 namespace cellfs::location {
 namespace {
 
-// As assign_standby, and the last standby that was in sync keeps its copy.
-void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
-                     const std::string& server) {
-  if (entry.standby().store_id() != 0 && !transaction.has_legacy_rules()) {
-    *entry.mutable_former_standby() = entry.standby();
-    entry.mutable_former_standby()->clear_is_in_sync();
-  }
-  assign_standby(transaction.database, entry, server);
+// A volume returns only to a server that has handed it over for a planned stop.
+void update_home_server(const Database& database, pb::VolumeEntry& promoted) {
+  const std::string& former_primary = promoted.standby().server();
+  if (promoted.home_server() == promoted.server()) return promoted.clear_home_server();
+  if (database.get_server(former_primary).is_stopping()) promoted.set_home_server(former_primary);
 }
 
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
   if (proposal.change() == pb::STANDBY_CHANGE_REPLACE) {
+    if (transaction.has_planner()) return;  // From a file server of 0.5.0 or earlier.
     StandbyRequirements requirements;
     if (transaction.has_rule_version(5)) {
       requirements = {{proposal.failed_servers().begin(), proposal.failed_servers().end()},
@@ -39,6 +37,8 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
       if (name == entry.standby().server()) merge_store(server, proposal.standby_store());
     }
   }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && transaction.has_planner())
+    update_home_server(database, entry);
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && entry.has_job()) {
     const uint64_t store_id = entry.job().target_store_id();
     if (entry.job().target_server() == entry.server() &&
@@ -76,15 +76,14 @@ Result<std::string> select_standby_server(const Transaction& transaction,
 }  // namespace
 
 void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server) {
-  pb::StandbyEntry standby;
-  standby.set_server(server);
-  if (entry.former_standby().server() == server && !server.empty()) {
-    standby = entry.former_standby();
-    entry.clear_former_standby();
-  }
-  entry.clear_standby();
-  if (!standby.server().empty()) *entry.mutable_standby() = std::move(standby);
+  set_standby_server(entry, server);
   end_standby_term(entry, database.allocate_generation());
+}
+
+void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
+                     const std::string& server) {
+  if (!transaction.has_legacy_rules()) retain_standby_copy(entry);
+  assign_standby(transaction.database, entry, server);
 }
 
 void separate_standby_zone(const Transaction& transaction, uint64_t volume_id) {
@@ -118,9 +117,13 @@ Reply<pb::SetStandby> execute(const Transaction& transaction,
   TRY_ASSIGN(entry, stored ? *stored : copy_volume(database, request.volume_id()));
   TRY(check_expected_name(entry, request.expected_name()));
   TRY_ASSIGN(const std::string server, select_standby_server(transaction, entry, request));
-  if (server == entry.standby().server()) return reply;
+  const bool declines_standby = request.is_removal() && database.counters.enforces_standbys();
+  if (server == entry.standby().server() && declines_standby == entry.declines_standby())
+    return reply;
   TRY(check_standby_is_redundant(transaction, entry));
   replace_standby(transaction, entry, server);
+  entry.set_declines_standby(declines_standby);
+  if (entry.has_former_standby()) entry.mutable_former_standby()->clear_was_silent();
   entry = store_volume(database, entry);
   return reply;
 }
@@ -128,7 +131,10 @@ Reply<pb::SetStandby> execute(const Transaction& transaction,
 Reply<pb::SetStandbyDefault> execute(const Transaction& transaction,
                                      const pb::SetStandbyDefault::Request& request) {
   pb::DatabaseCounters& counters = transaction.database.counters;
-  if (request.has_is_enabled()) counters.set_adds_standbys(request.is_enabled());
+  if (request.has_is_enabled()) {
+    counters.set_adds_standbys(request.is_enabled());
+    counters.set_enforces_standbys(request.is_enabled() && transaction.has_planner());
+  }
   pb::SetStandbyDefault::Reply reply;
   reply.set_is_enabled(counters.adds_standbys());
   return reply;

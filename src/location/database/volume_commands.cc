@@ -54,11 +54,7 @@ Result<> replace_replica(const Transaction& transaction, pb::VolumeEntry& entry,
     replacement = find_element(replicas, target, &pb::ReplicaEntry::server);
     replacement->set_replaced_server(server);
   }
-  if (replacement->release() < entry.release()) return {};
-  // The removed copy may itself have been a replacement.
-  replacement->set_replaced_server(
-      find_element(replicas, server, &pb::ReplicaEntry::server)->replaced_server());
-  erase_elements(replicas, [&](const auto& replica) { return replica.server() == server; });
+  if (replacement->release() >= entry.release()) remove_replica(entry, server);
   return {};
 }
 
@@ -100,8 +96,13 @@ Result<pb::VolumeEntry> create_volume(const Transaction& transaction, const pb::
   }
   TRY(add_replicas(transaction, entry, volume.replica_servers(), volume.automatic_replica_count()));
   if (volume.has_wants_standby() ? volume.wants_standby() : database.counters.adds_standbys()) {
-    TRY_ASSIGN(const std::string standby_server, choose_standby_server(transaction, entry));
-    assign_standby(database, entry, standby_server);
+    const Result<std::string> standby_server = choose_standby_server(transaction, entry);
+    // A new cell gets its root volume with its first file server. The planner adds the standby.
+    if (entry.name() != kRootVolumeName || !database.counters.enforces_standbys())
+      TRY(standby_server);
+    if (standby_server) assign_standby(database, entry, *standby_server);
+  } else {
+    entry.set_declines_standby(database.counters.enforces_standbys());
   }
 
   database.counters.set_last_volume_id(std::max(last_id, entry.id()));

@@ -84,6 +84,7 @@ Reply<pb::ListServers> answer(const Query& query, const pb::ListServers::Request
     if (!query.caller.has_role(pb::ROLE_USER)) server.clear_stores();
   }
   reply.set_adds_standbys(query.database.counters.adds_standbys());
+  reply.set_enforces_standbys(query.database.counters.enforces_standbys());
   *reply.mutable_removed_servers() = query.database.counters.removed_servers();
   if (query.caller.has_role(pb::ROLE_SERVER))
     *reply.mutable_retired_store_ids() = query.database.counters.retired_store_ids();

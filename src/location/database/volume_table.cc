@@ -16,6 +16,7 @@ std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry) {
   add_name(entry.job().target_server());
   add_name(entry.standby().server());
   add_name(entry.former_standby().server());
+  add_name(entry.next_standby_server());
   return names;
 }
 

@@ -7,7 +7,7 @@ namespace {
 class StandbyPlacementTest : public DatabaseTest {
  protected:
   StandbyPlacementTest() {
-    command_.set_rule_version(kRuleVersion);
+    command_.set_rule_version(kPlannerRuleVersion - 1);  // As in a log of 0.5.0.
     create_volume("home");
     get_value(write<pb::SetStandby>("volume_id: 1 server: 'b1'"));
   }

@@ -1,0 +1,73 @@
+// What the planner knows about the file servers in one round.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/placement.pb.h"
+
+namespace cellfs::location {
+
+enum class ServerState {
+  kLost,       // Its copies are rebuilt elsewhere.
+  kSilent,     // Silent or without a working disk, and expected back.
+  kStopping,   // Hands its volumes over for a planned stop.
+  kRecovered,  // Runs, but not yet for long enough to trust it with a copy that exists elsewhere.
+  kStable,
+};
+
+struct PartitionView {
+  uint64_t store_id = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  bool is_slow = false;
+  bool is_full = false;  // For long enough to give up standbys.
+};
+
+struct ServerView {
+  bool is_running() const { return state >= ServerState::kRecovered; }
+  const PartitionView* find_partition(uint64_t store_id) const;
+  // Whether a copy on `store_id` is behind a slow disk or link.
+  bool is_slow(uint64_t store_id) const;
+  bool is_full(uint64_t store_id) const;
+  // Whether it may receive copies, space aside.
+  bool accepts_copies() const;
+
+  size_t index = 0;  // In CellView::get_servers.
+  std::string name;
+  std::string zone;
+  ServerState state = ServerState::kLost;
+  bool is_draining = false;
+  bool has_slow_link = false;
+  bool fills_next_standby = false;
+  // Its peers have had time to retry since its last outage, so their failures are its own fault.
+  bool has_settled = false;
+  std::vector<PartitionView> partitions;  // The working ones.
+  std::vector<pb::FillReport> fills;
+};
+
+class CellView {
+ public:
+  CellView(std::vector<ServerView> servers, bool enforces_standbys);
+  CellView(CellView&&) = default;  // The index points into the servers, so it cannot be copied.
+
+  const std::vector<ServerView>& get_servers() const { return servers_; }
+  // A lost server without partitions if `name` is not registered.
+  const ServerView& get_server(std::string_view name) const;
+  bool enforces_standbys() const { return enforces_standbys_; }
+  // Whether the servers that are meant to hold copies are in several zones.
+  bool spans_zones() const { return spans_zones_; }
+  // Changes whenever assess_volume may judge an unchanged entry differently.
+  uint64_t compute_fingerprint() const;
+
+ private:
+  std::vector<ServerView> servers_;
+  boost::unordered_flat_map<std::string_view, const ServerView*> servers_by_name_;
+  bool enforces_standbys_;
+  bool spans_zones_ = false;
+};
+
+}  // namespace cellfs::location

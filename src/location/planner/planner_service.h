@@ -1,0 +1,50 @@
+// Runs the planner while this member is the sync site, and reports what it has yet to repair.
+#pragma once
+
+#include <mutex>
+
+#include "location/database_service.h"
+#include "location/planner/health_tracker.h"
+#include "location/planner/planner.h"
+
+namespace cellfs::location {
+
+// Its coroutines run on the replica's loop.
+class PlannerService {
+ public:
+  PlannerService(Consensus& consensus, Replica& replica, DatabaseService& service,
+                 ServerActivity& activity, auth::Identity identity)
+      : consensus_(consensus),
+        replica_(replica),
+        service_(service),
+        activity_(activity),
+        identity_(std::move(identity)) {}
+
+  void add_handlers(rpc::Server& server);
+  // Never returns.
+  Task<> run_rounds();
+  // Thread-safe.
+  void collect_status(pb::ServerStatus& status) const;
+
+ private:
+  CellView observe_cell();
+  Plan plan_round(const CellView& cell);
+  Task<> commit_plan(Plan plan);
+  Task<Reply<pb::GetProtectionStatus>> get_protection_status(TimePoint deadline);
+  void publish_status(pb::ServerStatus status);
+
+  Consensus& consensus_;
+  Replica& replica_;
+  DatabaseService& service_;
+  ServerActivity& activity_;
+  auth::Identity identity_;
+  HealthTracker health_;
+  DeviationIndex deviations_;
+  AttemptHistory history_;
+  uint64_t step_count_ = 0;
+
+  mutable std::mutex mutex_;
+  pb::ServerStatus status_;  // Empty unless this member is the sync site.
+};
+
+}  // namespace cellfs::location

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "location/database/database.h"
+#include "proto/placement.pb.h"
+
+namespace cellfs::location {
+
+// The sync site's metrics and problems about unprotected volumes and slow hardware.
+pb::ServerStatus describe_protection(const Database& database,
+                                     const pb::ProtectionStatus& protection);
+
+}  // namespace cellfs::location
