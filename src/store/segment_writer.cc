@@ -5,7 +5,6 @@
 #include "base/limits.h"
 #include "base/poll_window.h"
 #include "base/resource_errors.h"
-#include "base/saturation.h"
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "store/commit_polling.h"
@@ -15,10 +14,6 @@ namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
-// A sync costs as much CPU as several commits, so a saturated server syncs less often than it
-// could.
-constexpr Duration kFrameIntervalPerCommit = 250us;
-constexpr Duration kMaxFrameInterval = 3ms;
 constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
@@ -121,9 +116,8 @@ void SegmentWriter::run() {
   PollWindow poll_window;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
-    const TimePoint start_time = Clock::now();
     const int64_t commit_count = std::ssize(frame->commits);
-    write_start_time_ = start_time;
+    write_start_time_ = Clock::now();
     if (status) status = write_frame(frame->builder);
     disk_space_.add_buffered_bytes(-static_cast<int64_t>(frame->builder.get_blob_bytes()));
     if (status) status = file_->sync_data();
@@ -138,10 +132,6 @@ void SegmentWriter::run() {
     frame->commits.clear();
     frame->pin.reset();
     leave_busy_cpu(Clock::now());
-    if (is_process_saturated(Clock::now())) {
-      const Duration interval = std::min(commit_count * kFrameIntervalPerCommit, kMaxFrameInterval);
-      std::this_thread::sleep_for(start_time + interval - Clock::now());
-    }
 
     std::unique_lock lock(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));
