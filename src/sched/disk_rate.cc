@@ -23,16 +23,18 @@ void DiskRate::record_paced_cost(int64_t cost, TimePoint now) {
 void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now) {
   const double delay_seconds = to_seconds(now - start_time) - cost / bytes_per_second_;
   slow_count_ = delay_seconds > to_seconds(kMinDiskDelayLimit) ? slow_count_ + 1 : 0;
-  if (slow_count_ >= kMinDelayedDiskRequestCount) {
+  if (slow_count_ >= min_delayed_count_) {
     // A limit that outlasted its cause would hide saturation.
     if (start_time > std::exchange(slow_time_, now) + kMinDiskBackoffInterval)
       delay_limit_seconds_ = to_seconds(kMinDiskDelayLimit);
   }
   delayed_count_ = delay_seconds > delay_limit_seconds_ ? delayed_count_ + 1 : 0;
-  if (delayed_count_ < kMinDelayedDiskRequestCount || start_time <= backoff_time_ ||
+  if (delayed_count_ < min_delayed_count_ || start_time <= delay_time_ ||
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
+  // A saturated device delays again within the next sample. A pause with another cause rarely does.
+  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) return;
   if (now < backoff_time_ + kMinDiskBackoffInterval)
     delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
   bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);

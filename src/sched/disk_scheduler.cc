@@ -15,11 +15,13 @@ bool DiskScheduler::submit_request(Request& request, TimePoint expiry_time, Time
   Queue& queue = get_queue(request.demand_.direction);
   const Duration elapsed =
       std::min(now - std::exchange(queue.update_time, now), kDiskPacingDuration);
-  const bool is_first = queue.requests.is_empty();
-  if (is_first) queue.requests.record_idle_capacity(kLightDiskBytesPerSecond * to_seconds(elapsed));
+  if (queue.requests.is_empty())
+    queue.requests.record_idle_capacity(kLightDiskBytesPerSecond * to_seconds(elapsed));
 
   request.account_ = &get_account(queue, request.demand_.account);
+  if (request.demand_.mirror != 0) request.mirror_ = &mirrors_[request.demand_.mirror];
   if (!can_start_as_light(queue, request)) {
+    const bool is_first = !queue.requests.has_next();
     queue.requests.push(request.account_->flow, request, expiry_time);
     if (!is_first || get_next_start_time(queue, now) > now) {
       if (has_other_light_user(request.demand_.account, now)) queue.rate.record_backlog(now);
@@ -31,12 +33,29 @@ bool DiskScheduler::submit_request(Request& request, TimePoint expiry_time, Time
   return true;
 }
 
-void DiskScheduler::finish_request(const Request& request, int64_t byte_count, TimePoint now) {
+void DiskScheduler::finish_request(Request& request, int64_t byte_count, TimePoint now) {
+  if (!request.is_transferred_) finish_transfer(request, byte_count, now);
+  Queue& queue = get_queue(request.demand_.direction);
+  add_to_account_and_mirror(queue, request, -1);
+  if (request.mirror_ == nullptr || request.is_light_) return;
+  Mirror& mirror = *request.mirror_;
+  const int64_t cost = get_window_cost(queue, request);
+  mirror.window.record_confirmation(cost, now - request.start_time_,
+                                    mirror.heavy.byte_count + cost);
+  // Not for each request, because hundreds of accounts may wait.
+  if (4 * mirror.heavy.byte_count > 3 * mirror.window.get_size()) return;
+  for (Account* account : mirror.suspended_accounts)
+    queue.requests.set_suspended(account->flow, false);
+  mirror.suspended_accounts.clear();
+}
+
+void DiskScheduler::finish_transfer(Request& request, int64_t byte_count, TimePoint now) {
+  request.is_transferred_ = true;
   Queue& queue = get_queue(request.demand_.direction);
   const bool is_device_read = request.demand_.direction == DiskDirection::kRead && byte_count > 0;
   const int64_t cost = byte_count + (is_device_read ? kDiskReadCostBytes : 0);
   Account& account = *request.account_;
-  add_in_flight(queue, request, -1);
+  add_to_disk(queue, request, -1);
   queue.requests.charge(account.flow, std::max(cost, kMinCostBytes));
   if (request.demand_.byte_count > 0) queue.progress_time = now;
   if (request.demand_.byte_count > 0) {
@@ -47,7 +66,7 @@ void DiskScheduler::finish_request(const Request& request, int64_t byte_count, T
     add_paced_cost(queue, cost - request.estimated_cost_, now);
     queue.rate.record_paced_cost(cost, now);
   }
-  if (cost > 0) queue.rate.record_latency(request.start_time_, cost, now);
+  if (is_device_read) queue.rate.record_latency(request.start_time_, cost, now);
 }
 
 void DiskScheduler::charge_transfer(const DiskDemand& transfer, TimePoint now) {
@@ -71,10 +90,18 @@ DiskScheduler::Request* DiskScheduler::start_next(TimePoint now) {
 
 DiskScheduler::Request* DiskScheduler::pop_expired(TimePoint now) {
   for (Queue& queue : queues_) {
-    if (FairQueue::Entry* entry = queue.requests.pop_expired(now))
-      return static_cast<Request*>(entry);
+    if (auto* request = static_cast<Request*>(queue.requests.pop_expired(now))) {
+      cancel_request(*request);
+      return request;
+    }
   }
   return nullptr;
+}
+
+void DiskScheduler::cancel_request(Request& request) {
+  FairQueue& requests = get_queue(request.demand_.direction).requests;
+  requests.remove(request);
+  requests.set_suspended(request.account_->flow, false);  // Its next one may have another mirror.
 }
 
 TimePoint DiskScheduler::get_wakeup_time(TimePoint now) {
@@ -92,19 +119,40 @@ DiskScheduler::Account& DiskScheduler::get_account(Queue& queue, DiskAccountId i
 
 bool DiskScheduler::can_start_as_light(const Queue& queue, const Request& request) {
   const Account& account = *request.account_;
-  return request.demand_.account >= 0 && queue.requests.is_light(account.flow) &&
+  return request.demand_.account >= 0 && !request.demand_.is_heavy && queue.requests.is_light(account.flow) &&
          account.flow.get_entry_count() == (request.is_queued() ? 1 : 0) &&
          account.in_flight.request_count < kMaxLightUserRequestCount &&
          account.in_flight.byte_count < kDiskBurstBytes &&
-         queue.light.request_count < queue.max_request_count &&
-         queue.light.byte_count < kMaxDiskWindowBytes;
+         queue.has_room(queue.light) &&
+         (request.mirror_ == nullptr || queue.has_room(request.mirror_->light));
 }
 
-void DiskScheduler::add_in_flight(Queue& queue, const Request& request, int count) {
-  for (InFlight* in_flight :
-       {&request.account_->in_flight, request.is_light_ ? &queue.light : &queue.heavy}) {
-    in_flight->request_count += count;
-    in_flight->byte_count += count * std::max(request.estimated_cost_, queue.min_window_bytes);
+int64_t DiskScheduler::get_window_cost(const Queue& queue, const Request& request) {
+  return std::max(request.estimated_cost_, queue.min_window_bytes);
+}
+
+void DiskScheduler::add_to_disk(Queue& queue, const Request& request, int count) {
+  (request.is_light_ ? queue.light : queue.heavy)
+      .add_requests(count, get_window_cost(queue, request));
+}
+
+void DiskScheduler::add_to_account_and_mirror(Queue& queue, const Request& request, int count) {
+  const int64_t cost = get_window_cost(queue, request);
+  request.account_->in_flight.add_requests(count, cost);
+  if (Mirror* mirror = request.mirror_)
+    (request.is_light_ ? mirror->light : mirror->heavy).add_requests(count, cost);
+}
+
+void DiskScheduler::suspend_for_full_mirrors(Queue& queue) {
+  while (queue.requests.has_next()) {
+    const auto& request = static_cast<const Request&>(queue.requests.peek_next());
+    Mirror* mirror = request.mirror_;
+    if (mirror == nullptr || mirror->heavy.byte_count < mirror->window.get_size() ||
+        can_start_as_light(queue, request)) {
+      return;
+    }
+    mirror->suspended_accounts.insert(request.account_);
+    queue.requests.set_suspended(request.account_->flow, true);
   }
 }
 
@@ -137,6 +185,7 @@ void DiskScheduler::record_user(const Request& request, TimePoint now) {
 }
 
 TimePoint DiskScheduler::get_next_start_time(Queue& queue, TimePoint now) const {
+  suspend_for_full_mirrors(queue);
   if (!queue.requests.has_next()) return TimePoint::max();
   const auto& request = static_cast<const Request&>(queue.requests.peek_next());
   if (can_start_as_light(queue, request)) return now;
@@ -144,10 +193,7 @@ TimePoint DiskScheduler::get_next_start_time(Queue& queue, TimePoint now) const 
   const double window_bytes =
       is_paced ? queue.rate.get_bytes_per_second() * to_seconds(kDiskWindowDuration)
                : kMaxDiskWindowBytes;
-  if (queue.heavy.request_count >= queue.max_request_count ||
-      queue.heavy.byte_count >= window_bytes) {
-    return TimePoint::max();
-  }
+  if (!queue.has_room(queue.heavy, window_bytes)) return TimePoint::max();
   return is_paced ? queue.next_paced_time : now;
 }
 
@@ -161,7 +207,8 @@ void DiskScheduler::start_request(Queue& queue, Request& request, TimePoint now)
   // Flows with savings take turns. Otherwise the first would start all of its waiting requests.
   queue.requests.charge(request.account_->flow, 0);
   if (queue.is_idle()) queue.progress_time = now;
-  add_in_flight(queue, request, 1);
+  add_to_disk(queue, request, 1);
+  add_to_account_and_mirror(queue, request, 1);
   if (request.is_paced_) add_paced_cost(queue, request.estimated_cost_, now);
   record_user(request, now);
 }

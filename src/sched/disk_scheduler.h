@@ -2,20 +2,25 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 #include <memory>
 
 #include "sched/disk_demand.h"
 #include "sched/disk_rate.h"
 #include "sched/fair_queue.h"
+#include "sched/mirror_window.h"
 
 namespace cellfs::sched {
 
 // Decides when the requests for one disk start. Those of light users start at once. The rest wait
 // in a fair queue, and while the disk has light users, they are paced at its DiskRate. Reads and
 // writes queue apart, because their speeds differ and a stuck sync must not stop reads.
-// Not thread-safe.
+// A mirrored write also needs room in a window of its mirror, so a slow standby delays only the
+// users who write to it. Not thread-safe.
 class DiskScheduler {
   struct Account;
+  struct Mirror;
 
  public:
   // The caller owns it, and keeps it until it has expired or finished.
@@ -29,16 +34,24 @@ class DiskScheduler {
 
     DiskDemand demand_;
     Account* account_ = nullptr;
+    Mirror* mirror_ = nullptr;
     TimePoint start_time_;
     int64_t estimated_cost_ = 0;
     bool is_light_ = false;
     bool is_paced_ = false;
+    bool is_transferred_ = false;
   };
 
   // Returns whether `request` has started. Otherwise start_next or pop_expired will return it.
   bool submit_request(Request& request, TimePoint expiry_time, TimePoint now);
   // `byte_count` is what the device transferred: 0 for a read from the page cache.
-  void finish_request(const Request& request, int64_t byte_count, TimePoint now);
+  void finish_request(Request& request, int64_t byte_count, TimePoint now);
+  // Optional, before finish_request: only the mirror delays `request` from now on.
+  void finish_transfer(Request& request, int64_t byte_count, TimePoint now);
+  // For each write and sync of the device. The requests that share it also wait for other things.
+  void record_device_write(TimePoint start_time, int64_t byte_count, TimePoint now) {
+    get_queue(DiskDirection::kWrite).rate.record_latency(start_time, byte_count, now);
+  }
   // For a transfer that had no request. It delays the account's next one.
   void charge_transfer(const DiskDemand& transfer, TimePoint now);
 
@@ -47,9 +60,7 @@ class DiskScheduler {
     return get_queue(direction).is_stuck(now);
   }
   // Removes a request that has not started.
-  void cancel_request(Request& request) {
-    get_queue(request.demand_.direction).requests.remove(request);
-  }
+  void cancel_request(Request& request);
 
   // Both return null if there is no such request.
   Request* start_next(TimePoint now);
@@ -65,6 +76,11 @@ class DiskScheduler {
   struct InFlight {
     int request_count = 0;
     int64_t byte_count = 0;
+
+    void add_requests(int count, int64_t cost) {
+      request_count += count;
+      byte_count += count * cost;
+    }
   };
 
   struct Account {
@@ -75,11 +91,23 @@ class DiskScheduler {
     double cost_ratio = 1;  // A moving mean of the real cost over the demanded bytes.
   };
 
+  struct Mirror {
+    InFlight light;
+    InFlight heavy;
+    MirrorWindow window;
+    boost::unordered_flat_set<Account*> suspended_accounts;  // Until the window has room.
+  };
+
   struct Queue {
-    Queue(int max_request_count, int64_t min_window_bytes)
-        : max_request_count(max_request_count), min_window_bytes(min_window_bytes) {}
+    Queue(int max_request_count, int64_t min_window_bytes, int min_delayed_count)
+        : max_request_count(max_request_count),
+          min_window_bytes(min_window_bytes),
+          rate(min_delayed_count) {}
 
     bool is_idle() const { return light.request_count + heavy.request_count == 0; }
+    bool has_room(const InFlight& in_flight, double window_bytes = kMaxDiskWindowBytes) const {
+      return in_flight.request_count < max_request_count && in_flight.byte_count < window_bytes;
+    }
     bool is_stuck(TimePoint now) const {
       return !is_idle() && now > progress_time + kStuckDiskTimeout;
     }
@@ -105,15 +133,20 @@ class DiskScheduler {
   Queue& get_queue(DiskDirection direction) { return queues_[std::to_underlying(direction)]; }
   static Account& get_account(Queue& queue, DiskAccountId id);
   static bool can_start_as_light(const Queue& queue, const Request& request);
-  static void add_in_flight(Queue& queue, const Request& request, int count);
+  static int64_t get_window_cost(const Queue& queue, const Request& request);
+  static void add_to_disk(Queue& queue, const Request& request, int count);
+  static void add_to_account_and_mirror(Queue& queue, const Request& request, int count);
+  static void suspend_for_full_mirrors(Queue& queue);
   static void add_paced_cost(Queue& queue, int64_t cost, TimePoint now);
   bool has_other_light_user(DiskAccountId account, TimePoint now) const;
   void record_user(const Request& request, TimePoint now);
   TimePoint get_next_start_time(Queue& queue, TimePoint now) const;
   void start_request(Queue& queue, Request& request, TimePoint now);
 
-  std::array<Queue, 2> queues_{Queue{kMaxDiskReadCount, kMinReadWindowBytes},
-                               Queue{kMaxDiskWriteCount, kMinWriteWindowBytes}};
+  std::array<Queue, 2> queues_{
+      Queue{kMaxDiskReadCount, kMinReadWindowBytes, kMinDelayedDiskReadCount},
+      Queue{kMaxDiskWriteCount, kMinWriteWindowBytes, /*min_delayed_count=*/1}};
+  std::map<MirrorId, Mirror> mirrors_;  // Never removed: there is at most one for each server.
   std::array<LightUser, 2> light_users_;  // The latest first.
 };
 

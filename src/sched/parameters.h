@@ -114,6 +114,9 @@ inline constexpr int64_t kMaxDiskWindowBytes = 8 * kMiB;
 inline constexpr Duration kDiskWindowDuration = 8ms;
 inline constexpr int64_t kMinReadWindowBytes = 100 * kKiB;
 inline constexpr int64_t kMinWriteWindowBytes = 8 * kKiB;
+// Heavy users' writes that one standby's server has not confirmed. See MirrorWindow.
+inline constexpr Duration kTargetMirrorDelay = 30ms;
+inline constexpr int64_t kMinMirrorWindowBytes = kMiB;
 // Reads that background work submits as one request. See ReadBatchSize.
 inline constexpr size_t kMaxBatchReadCount = 32;
 inline constexpr int64_t kMaxBatchReadBytes = 512 * kKiB;
@@ -128,8 +131,8 @@ inline constexpr double kDiskRateAcceleration = 0.0002;
 inline constexpr double kDiskDelayLimitDecay = 0.002;
 inline constexpr double kDiskRateBackoff = 0.75;
 inline constexpr Duration kMinDiskDelayLimit = 5ms;
-// A busy device delays every request, and a thread's wait for a CPU only one.
-inline constexpr int kMinDelayedDiskRequestCount = 4;
+// A busy device delays every read, and a thread's wait for a CPU only one.
+inline constexpr int kMinDelayedDiskReadCount = 4;
 inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.

@@ -31,6 +31,7 @@ struct DiskQueue::State {
       if (granting_queue != nullptr) granting_queue->finish_request(*this);
     }
     bool is_for_light_user() const override { return is_light(); }
+    void finish_transfer() override { granting_queue->finish_transfer(*this); }
 
     PermitCallback on_permit;
     State* granting_queue = nullptr;
@@ -67,7 +68,14 @@ struct DiskQueue::State {
     std::exchange(request->on_permit, nullptr)(PermitPtr(request));
   }
 
-  void finish_request(const Request& request) {
+  void finish_transfer(Request& request) {
+    std::unique_lock lock(mutex);
+    const TimePoint now = Clock::now();
+    scheduler.finish_transfer(request, request.transferred_bytes, now);
+    wake_dispatcher(std::move(lock), now);
+  }
+
+  void finish_request(Request& request) {
     std::unique_lock lock(mutex);
     const TimePoint now = Clock::now();
     scheduler.finish_request(request, request.transferred_bytes, now);
@@ -166,6 +174,12 @@ void DiskQueue::charge_transfer(const DiskDemand& transfer) {
   const TimePoint now = Clock::now();
   state_->scheduler.charge_transfer(transfer, now);
   state_->wake_dispatcher(std::move(lock), now);
+}
+
+void DiskQueue::record_device_write(TimePoint start_time, int64_t byte_count) {
+  const TimePoint now = Clock::now();
+  const std::scoped_lock lock(state_->mutex);
+  state_->scheduler.record_device_write(start_time, byte_count, now);
 }
 
 DiskQueue::Statistics DiskQueue::get_statistics() const {

@@ -23,6 +23,8 @@ class DiskQueue {
    public:
     virtual ~Permit() = default;
     virtual bool is_for_light_user() const = 0;
+    // Charges transferred_bytes. From now on the request occupies only its mirror's window.
+    virtual void finish_transfer() = 0;
 
     bool has_waited = false;        // Its callback runs on the queue's thread.
     int64_t transferred_bytes = 0;  // The cost. Initially the demand's byte_count.
@@ -51,6 +53,8 @@ class DiskQueue {
   PermitPtr wait_for_permit(const DiskDemand& demand);
   // For a transfer that had no permit. It delays the account's next one.
   void charge_transfer(const DiskDemand& transfer);
+  // For each write and sync that has just ended. Their delays set the paced rate of writes.
+  void record_device_write(TimePoint start_time, int64_t byte_count);
 
   Statistics get_statistics() const;  // Takes no lock.
 

@@ -21,9 +21,11 @@ constexpr Duration kFullDiskRetryDelay = 50ms;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, Options options)
+SegmentWriter::SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, DiskQueue& disk_queue,
+                             Options options)
     : segments_(segments),
       disk_space_(disk_space),
+      disk_queue_(disk_queue),
       options_(std::move(options)),
       next_frame_(options_.first_frame),
       thread_([this] { run(); }) {}
@@ -121,7 +123,8 @@ void SegmentWriter::run() {
     if (status) status = write_frame(frame->builder);
     disk_space_.add_buffered_bytes(-static_cast<int64_t>(frame->builder.get_blob_bytes()));
     if (status) status = file_->sync_data();
-    write_start_time_ = TimePoint::max();
+    disk_queue_.record_device_write(write_start_time_.exchange(TimePoint::max()),
+                                    frame->builder.get_size());
     std::unique_lock completion_lock(completion_mutex_);
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;

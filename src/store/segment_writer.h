@@ -5,6 +5,7 @@
 #include <functional>
 #include <thread>
 
+#include "store/disk_queue.h"
 #include "store/disk_space.h"
 #include "store/frame.h"
 #include "store/segment_set.h"
@@ -34,7 +35,7 @@ class SegmentWriter {
     std::function<void(const FrameBuilder&, const Result<>&)> on_frame_done;
   };
 
-  SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, Options options);
+  SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, DiskQueue& disk_queue, Options options);
   ~SegmentWriter();  // Writes what was submitted.
 
   // The blob is written with the next commit or flush.
@@ -76,6 +77,7 @@ class SegmentWriter {
 
   SegmentSet& segments_;
   DiskSpace& disk_space_;
+  DiskQueue& disk_queue_;
   const Options options_;
 
   std::mutex completion_mutex_;  // Held from on_frame_done until the last callback has run.

@@ -57,7 +57,7 @@ void Store::start_threads() {
       std::min(options_.segment_bytes, get_space_usage().capacity_bytes / 64);
   const auto start_writer = [&](const char* name, FrameAddress first_frame, auto handler) {
     return std::make_unique<SegmentWriter>(
-        segments_, disk_space_,
+        segments_, disk_space_, disk_queue_,
         SegmentWriter::Options{name, frame_salt_, segment_bytes, first_frame,
                                std::bind_front(handler, this)});
   };

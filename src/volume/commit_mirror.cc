@@ -2,7 +2,8 @@
 
 namespace cellfs::volume {
 
-CommitMirror::Callback CommitMirror::add_commit(std::string record, Callback on_done) {
+CommitMirror::Callback CommitMirror::add_commit(std::string record, Callback on_done,
+                                                bool is_heavy) {
   std::unique_lock lock(mutex_);
   const bool is_synchronous = last_asynchronous_sequence_.has_value();
   bool notifies = false;
@@ -11,6 +12,7 @@ CommitMirror::Callback CommitMirror::add_commit(std::string record, Callback on_
     has_failed_ = !is_synchronous && backlog_bytes_ > kMaxBacklogBytes;
     notifies = backlog_.empty() || has_failed_;
     backlog_.push_back(std::move(record));
+    if (is_heavy) last_heavy_sequence_ = confirmed_sequence_ + backlog_.size();
   }
   const uint64_t sequence = has_failed_ ? UINT64_MAX : confirmed_sequence_ + backlog_.size();
   Waiter& waiter = waiters_.emplace_back(is_synchronous ? sequence : 0, std::move(on_done));
@@ -44,9 +46,9 @@ std::pair<uint64_t, std::vector<std::string>> CommitMirror::copy_backlog(size_t 
   return {confirmed_sequence_ + 1, std::move(records)};
 }
 
-size_t CommitMirror::get_backlog_bytes() const {
+bool CommitMirror::is_backlog_heavy() const {
   const std::scoped_lock lock(mutex_);
-  return backlog_bytes_;
+  return backlog_bytes_ > kMaxLightBacklogBytes || last_heavy_sequence_ > confirmed_sequence_;
 }
 
 CommitMirror::Progress CommitMirror::confirm_commits(uint64_t sequence) {

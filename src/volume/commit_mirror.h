@@ -14,6 +14,7 @@
 
 #include "base/limits.h"
 #include "base/result.h"
+#include "sched/disk_demand.h"
 
 namespace cellfs::volume {
 
@@ -31,20 +32,26 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
 
   // An asynchronous mirror with a larger backlog fails.
   static constexpr size_t kMaxBacklogBytes = 64 * kMiB;
+  static constexpr size_t kMaxLightBacklogBytes = 128 * kKiB;
 
   // `on_backlog` runs on any thread when the backlog stops being empty or the mirror fails.
-  explicit CommitMirror(std::function<void()> on_backlog) : on_backlog_(std::move(on_backlog)) {}
+  // Mirrors to the same server have the same `id`.
+  explicit CommitMirror(std::function<void()> on_backlog, sched::MirrorId id = 0)
+      : on_backlog_(std::move(on_backlog)), id_(id) {}
+
+  sched::MirrorId get_id() const { return id_; }
 
   // Called in the order of the transactions. `record` is a MirroredCommit, or empty if the other
   // copy needs none. Returns what the local sync must call instead of `on_done`.
-  Callback add_commit(std::string record, Callback on_done);
+  Callback add_commit(std::string record, Callback on_done, bool is_heavy = false);
   // The other copy cannot follow. Later commits of a synchronous mirror wait for detach.
   void mark_failed();
   bool has_failed() const;
 
   // The oldest unconfirmed records, until they reach `max_bytes`, and the sequence of the first.
   std::pair<uint64_t, std::vector<std::string>> copy_backlog(size_t max_bytes) const;
-  size_t get_backlog_bytes() const;
+  // Whether it exceeds kMaxLightBacklogBytes or has a heavy record.
+  bool is_backlog_heavy() const;
   // The records up to `sequence` are durable in the other copy.
   Progress confirm_commits(uint64_t sequence);
 
@@ -68,10 +75,12 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
   void complete_waiters(std::unique_lock<std::mutex>& lock);
 
   const std::function<void()> on_backlog_;
+  const sched::MirrorId id_;
   mutable std::mutex mutex_;
   std::deque<std::string> backlog_;  // Consecutive, from confirmed_sequence_ + 1.
   size_t backlog_bytes_ = 0;
   uint64_t confirmed_sequence_ = 0;
+  uint64_t last_heavy_sequence_ = 0;
   std::optional<uint64_t> last_asynchronous_sequence_;
   std::deque<Waiter> waiters_;
   bool is_completing_ = false;

@@ -11,6 +11,7 @@ namespace cellfs::volume {
 namespace {
 
 constexpr size_t kMinBulkRangeBytes = 128 * kKiB;
+constexpr size_t kMaxSharedChangeCount = 256;  // The log's thread publishes them without a pause.
 
 pb::VolumeMetadata select_mirrored_fields(const pb::VolumeMetadata& metadata) {
   pb::VolumeMetadata selected;
@@ -107,6 +108,21 @@ Result<> apply_commit(Transaction& transaction, const pb::MirroredCommit& commit
            .used_bytes = commit.used_bytes(),
            .file_count = commit.file_count()};
   return commit.has_metadata() ? apply_metadata(changes, commit.metadata()) : Result<>();
+}
+
+Result<size_t> apply_commits(Transaction& transaction, std::span<const std::string_view> commits) {
+  const ChangeSet& changes = transaction.get_change_set();
+  pb::MirroredCommit commit;
+  size_t count = 0;
+  for (const std::string_view bytes : commits) {
+    if (!commit.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+      return make_error(ErrorCode::kInvalidArgument, "a commit of {} bytes is malformed", bytes.size());
+    TRY(apply_commit(transaction, commit));
+    ++count;
+    // No change may follow a snapshot or hidden pages within a transaction.
+    if (changes.has_changed_metadata() || changes.get_change_count() >= kMaxSharedChangeCount) break;
+  }
+  return count;
 }
 
 Result<std::unique_ptr<stream::RecordSource>> open_standby_difference(const Volume& volume,

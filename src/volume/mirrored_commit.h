@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,9 @@ std::string make_mirror_label(SnapshotId snapshot);
 
 // The transaction's volume must have the state that the source had before `commit`.
 Result<> apply_commit(Transaction& transaction, const pb::MirroredCommit& commit);
+// Applies as many of the serialized `commits` as can share the transaction, at least one, and
+// returns their number.
+Result<size_t> apply_commits(Transaction& transaction, std::span<const std::string_view> commits);
 
 // Blocks. Erases the request results and all records but orphans, which may stem from commits that
 // no other copy has.

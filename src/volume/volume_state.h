@@ -56,6 +56,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Mutations, in volume_state_mutation.cc.
   // With kBlocking, the body may read the disk on the calling thread.
   void mutate(Mutation mutation, ReadMode mode);
+  sched::MirrorId get_mirror_id() const { return mirror_id_; }  // On any thread.
   // For the running transaction.
   Result<NodePtr> get_latest_node(NodeKey key, ReadMode mode);
   // Needs no read, and may return false for an inode that is newer.
@@ -150,6 +151,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   bool is_stored_;
   std::shared_ptr<CommitMirror> mirror_;  // With one, "durable" means in both copies.
 
+  std::atomic<sched::MirrorId> mirror_id_ = 0;
   std::atomic<size_t> pending_commit_count_ = 0;
 };
 

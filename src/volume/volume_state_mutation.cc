@@ -88,7 +88,10 @@ std::optional<Mutation> VolumeState::take_queued_mutation() {
 
 bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
   if (mutation.is_long_running && mode == ReadMode::kMemoryOnly) return false;
-  if (mirror_ && mirror_->is_drained()) mirror_.reset();
+  if (mirror_ && mirror_->is_drained()) {
+    mirror_.reset();
+    mirror_id_ = 0;
+  }
   if (mutation.request) {
     auto earlier_result = context_.requests.find_result(*mutation.request);
     if (!earlier_result) {
@@ -208,7 +211,10 @@ std::string VolumeState::prepare_mirroring(const ChangeSet& changes) {
 
 void VolumeState::submit_batch(Mutation& mutation, store::Batch batch, std::string mirrored_commit,
                                store::CommitCallback callback) {
-  if (mirror_) callback = mirror_->add_commit(std::move(mirrored_commit), std::move(callback));
+  if (mirror_) {
+    callback =
+        mirror_->add_commit(std::move(mirrored_commit), std::move(callback), mutation.is_heavy);
+  }
   if (mirror_ && mutation.on_mirror_wait) {
     callback = [on_wait = std::move(mutation.on_mirror_wait), on_synced = std::move(callback),
                 logged_bytes = batch.get_logged_bytes()](const Result<uint64_t>& position) mutable {
@@ -222,6 +228,7 @@ void VolumeState::submit_batch(Mutation& mutation, store::Batch batch, std::stri
 Result<> VolumeState::attach_mirror(std::shared_ptr<CommitMirror> mirror) {
   if (mirror_) return make_busy_error(10ms, "the volume's previous mirror has pending commits");
   mirror_ = std::move(mirror);
+  mirror_id_ = mirror_->get_id();
   return {};
 }
 

@@ -31,7 +31,7 @@ StandbyCoordinator::StandbyCoordinator(Context& context, LocationLink& location,
                  context_.loop.post([this, id] { schedule_pair(pairs_.at(id)); });
                }),
       grantors_(context),
-      copies_(context, grantors_, mirror_thread_.get_loop()) {
+      copies_(context, grantors_) {
   context.standbys = this;
   // Admitted mutations must not wait for a CPU behind the loops, which only add more of them.
   mirror_thread_.get_loop().post([] { set_thread_priority(ThreadPriority::kHigh); });

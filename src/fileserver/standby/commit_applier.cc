@@ -2,8 +2,8 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
-#include "fileserver/standby/commit_shipper.h"
 #include "sched/parameters.h"
 #include "volume/mirrored_commit.h"
 
@@ -12,7 +12,9 @@ namespace {
 
 // A run then starts without a permit, because a busy disk must not get the standby evicted.
 constexpr Duration kMaxPermitWait = 500ms;
-constexpr size_t kMinWorkerCommitBytes = 64 * kKiB;  // These would delay the loop's other commits.
+// Larger runs would delay the loop's other work.
+constexpr int64_t kMaxInlineRunBytes = 64 * kKiB;
+constexpr int kMaxInlineCommitCount = 8;
 
 // A volume's commits cannot be reordered by user, so each volume counts as one user.
 sched::DiskAccountId make_disk_account(uint64_t volume_id) {
@@ -30,55 +32,59 @@ struct CommitApplier::Batch {
   pb::ShipCommits::Reply reply = {};
 };
 
-// Its commits share a sync. Each succeeds only if all earlier ones did.
+// Its commits share a transaction where they can. `error` stays set until all are durable.
 struct CommitApplier::Run : std::enable_shared_from_this<Run> {
   Run(std::shared_ptr<Batch> owner, int index, std::shared_ptr<Inflow> target)
       : batch(std::move(owner)),
         message(batch->request.runs(index)),
         error(*batch->reply.mutable_errors(index)),
-        inflow(std::move(target)) {}
-  ~Run() {
-    if (durable_count == message.commits_size()) error.Clear();
+        inflow(std::move(target)),
+        end_sequence(message.first_sequence() + message.commits_size()) {
+    for (const std::string& commit : message.commits()) byte_count += std::ssize(commit);
   }
 
-  void submit_commits() {
-    for (int index = 0; index < message.commits_size(); ++index) {
-      inflow->copy.volume->mutate(
-          {.body = std::bind_front(&Run::apply_commit, this, index),
-           .on_done = std::bind_front(&Run::finish_commit, shared_from_this()),
-           .is_long_running = message.commits(index).size() >= kMinWorkerCommitBytes});
-    }
+  void submit_transaction(bool is_continuation = false) {
+    inflow->copy.volume->mutate(
+        {.body = std::bind_front(&Run::apply_commits, this),
+         .on_done = std::bind_front(&Run::finish_transaction, shared_from_this()),
+         .is_long_running = is_continuation || byte_count > kMaxInlineRunBytes ||
+                            message.commits_size() > kMaxInlineCommitCount});
   }
 
-  Result<std::string> apply_commit(int index, volume::Transaction& transaction) const {
-    const uint64_t sequence = message.first_sequence() + index;
+  Result<std::string> apply_commits(volume::Transaction& transaction) {
     if (inflow->has_ended) return make_detached_error(message.volume_id());
-    if (sequence <= inflow->applied_sequence) return {};
-    pb::MirroredCommit commit;
-    if (sequence != inflow->applied_sequence + 1 || !commit.ParseFromString(message.commits(index)))
-      return make_error(ErrorCode::kInvalidArgument, "commit {} is malformed or out of order",
-                        sequence);
-    TRY(volume::apply_commit(transaction, commit));
-    inflow->applied_sequence = sequence;
+    next_sequence = inflow->applied_sequence + 1;
+    if (next_sequence >= end_sequence) return {};
+    if (next_sequence < message.first_sequence()) {
+      return make_error(ErrorCode::kInvalidArgument, "commit {} is out of order: expected {}",
+                        message.first_sequence(), next_sequence);
+    }
+    const std::vector<std::string_view> commits(
+        message.commits().end() - static_cast<int>(end_sequence - next_sequence),
+        message.commits().end());
+    TRY_ASSIGN(const size_t count, volume::apply_commits(transaction, commits));
+    inflow->applied_sequence += count;
+    next_sequence += count;
     return {};
   }
 
-  void finish_commit(const Result<volume::Commit>& commit) {
-    if (commit) {
-      inflow->copy.partition->record_position(commit->position);
-      ++durable_count;
-    } else if (!has_failed.exchange(true)) {
+  void finish_transaction(const Result<volume::Commit>& commit) {
+    if (!commit) {
       error = to_proto(commit.error());
+      return;
     }
+    inflow->copy.partition->record_position(commit->position);
+    next_sequence < end_sequence ? submit_transaction(/*is_continuation=*/true) : error.Clear();
   }
 
   const std::shared_ptr<Batch> batch;
   const pb::ShipCommits::Run& message;
   pb::Error& error;
   const std::shared_ptr<Inflow> inflow;
+  const uint64_t end_sequence;
+  uint64_t next_sequence = 0;  // After the last transaction.
+  int64_t byte_count = 0;
   store::DiskQueue::PermitPtr permit;
-  std::atomic<int> durable_count = 0;
-  std::atomic<bool> has_failed = false;
 };
 
 std::unexpected<Error> make_detached_error(uint64_t volume_id) {
@@ -88,9 +94,10 @@ std::unexpected<Error> make_detached_error(uint64_t volume_id) {
 void CommitApplier::add_handler(rpc::Server& server) {
   server.add_handler<pb::ShipCommits>([this](rpc::Call call, pb::ShipCommits::Request request) {
     call.mark_parked();
-    loop_.post([this, batch = std::make_shared<Batch>(std::move(call), std::move(request))] {
-      apply_batch(batch);
-    });
+    const auto batch = std::make_shared<Batch>(std::move(call), std::move(request));
+    if (!batch->request.is_heavy()) return apply_batch(batch, batch->call.get_loop());
+    EventLoop& loop = heavy_thread_.get_loop();
+    loop.post([this, batch, &loop] { apply_batch(batch, loop); });
   });
 }
 
@@ -114,7 +121,7 @@ std::shared_ptr<CommitApplier::Inflow> CommitApplier::find_inflow(const pb::Ship
   return matches ? found->second : nullptr;
 }
 
-void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch) {
+void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& loop) {
   while (batch->reply.errors_size() < batch->request.runs_size())
     *batch->reply.add_errors() = to_proto({.code = ErrorCode::kUnavailable});
   const TimePoint queue_time = Clock::now() - sched::kQueueTimeout;
@@ -122,19 +129,24 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch) {
     const pb::ShipCommits::Run& message = batch->request.runs(index);
     const auto run = std::make_shared<Run>(batch, index, find_inflow(message));
     if (!run->inflow || !run->inflow->copy.is_usable()) {
-      run->finish_commit(make_detached_error(message.volume_id()));
+      run->finish_transaction(make_detached_error(message.volume_id()));
       continue;
     }
-    store::DiskDemand demand{make_disk_account(message.volume_id()), store::DiskDirection::kWrite};
-    for (const std::string& commit : message.commits()) demand.byte_count += std::ssize(commit);
+    // A primary before 0.6.0 marks no batch, and sends each large run alone.
+    const bool is_heavy =
+        batch->request.is_heavy() ||
+        (batch->request.runs_size() == 1 &&
+         std::cmp_greater(run->byte_count, volume::CommitMirror::kMaxLightBacklogBytes));
+    const store::DiskDemand demand{make_disk_account(message.volume_id()),
+                                   store::DiskDirection::kWrite, run->byte_count, is_heavy};
     store::DiskQueue& queue = run->inflow->copy.partition->get_storage().get_disk_queue();
-    // A small run is only charged: light volumes share its reply, and its limit on batches.
-    const Duration max_wait =
-        std::cmp_greater(demand.byte_count, kMaxSmallRunBytes) ? kMaxPermitWait : 0s;
-    queue.request_permit(demand, queue_time + max_wait, [this, run, &queue, demand](auto permit) {
+    // A light run is only charged, because other volumes share its reply.
+    const TimePoint time = queue_time + (is_heavy ? kMaxPermitWait : 0s);
+    queue.request_permit(demand, time, [run, &loop, &queue, demand](auto permit) {
       if (!permit) queue.charge_transfer(demand);
       run->permit = std::move(permit).value_or(nullptr);
-      loop_.post([run] { run->submit_commits(); });
+      if (run->permit && !run->permit->has_waited) return run->submit_transaction();
+      loop.post([run] { run->submit_transaction(); });
     });
   }
 }

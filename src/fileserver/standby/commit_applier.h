@@ -1,5 +1,5 @@
-// Applies the commits that primaries ship to this server's standbys. It shares the loop of the
-// CommitShipper. Thread-safe.
+// Applies the commits that primaries ship to this server's standbys. Light runs start on the
+// network thread, like users' mutations, and heavy ones on other threads. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -15,8 +15,6 @@ namespace cellfs::fileserver {
 
 class CommitApplier {
  public:
-  explicit CommitApplier(EventLoop& loop) : loop_(loop) {}
-
   void add_handler(rpc::Server& server);
 
   void begin_attachment(VolumeId id, uint64_t attachment_id, StoredCopy copy);
@@ -34,11 +32,11 @@ class CommitApplier {
   struct Run;
 
   std::shared_ptr<Inflow> find_inflow(const pb::ShipCommits::Run& run);
-  void apply_batch(const std::shared_ptr<Batch>& batch);
+  void apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& loop);
 
-  EventLoop& loop_;
   std::mutex mutex_;
   std::unordered_map<VolumeId, std::shared_ptr<Inflow>> inflows_;  // Guarded by mutex_.
+  LoopThread heavy_thread_{"heavy-commits"};
 };
 
 std::unexpected<Error> make_detached_error(uint64_t volume_id);

@@ -14,12 +14,12 @@ constexpr Duration kDeadlineCheckInterval = 20ms;
 constexpr Duration kShipTimeout = 10s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
-constexpr size_t kMaxSmallBatchCount = 16;  // In flight.
-constexpr size_t kMaxBulkBatchCount = 4;
-// While a batch is in flight, the next one collects commits for this long. A batch costs both
-// servers more CPU time than several commits do.
-constexpr Duration kBatchIntervalPerRun = 250us;
-constexpr Duration kMaxBatchInterval = 1500us;
+constexpr size_t kMaxLightBatchCount = 64;  // In flight.
+constexpr size_t kMaxHeavyBatchCount = 16;
+// While a batch is in flight, the next one collects commits for at most this long. A batch costs
+// both servers more CPU time than several commits do.
+constexpr Duration kLightBatchInterval = 400us;
+constexpr Duration kHeavyBatchInterval = 2ms;
 
 Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) {
   if (!reply) return std::unexpected(reply.error());
@@ -36,10 +36,15 @@ Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) 
 CommitShipper::ShipmentPtr CommitShipper::create_shipment(VolumeId volume, uint64_t attachment_id,
                                                           Endpoint standby) {
   auto shipment = std::make_shared<Shipment>(volume, attachment_id, std::move(standby));
-  shipment->mirror =
-      std::make_shared<volume::CommitMirror>([this, weak_shipment = std::weak_ptr(shipment)] {
+  const std::scoped_lock lock(mutex_);
+  const auto [id, is_new] =
+      ids_.try_emplace({shipment->standby.name, shipment->standby.address}, ids_.size() + 1);
+  if (is_new) destinations_.emplace_back(loop_, shipment->standby);
+  shipment->mirror = std::make_shared<volume::CommitMirror>(
+      [this, weak_shipment = std::weak_ptr(shipment)] {
         if (ShipmentPtr notifier = weak_shipment.lock()) mark_ready(std::move(notifier));
-      });
+      },
+      id->second);
   return shipment;
 }
 
@@ -48,72 +53,68 @@ void CommitShipper::start_shipment(ShipmentPtr shipment) {
   mark_ready(std::move(shipment));
 }
 
-CommitShipper::Lane& CommitShipper::get_lane(const Shipment& shipment, bool is_bulk) {
-  const auto key = std::tie(shipment.standby.name, shipment.standby.address, is_bulk);
-  if (const auto found = lanes_.find(key); found != lanes_.end()) return found->second;
-  return lanes_.try_emplace(key, loop_, credentials_, shipment.standby, is_bulk).first->second;
+CommitShipper::Lane& CommitShipper::choose_lane(const Shipment& shipment) {
+  const bool is_heavy = shipment.mirror->is_backlog_heavy();
+  const std::scoped_lock lock(mutex_);
+  Destination& destination = destinations_[shipment.mirror->get_id() - 1];
+  return is_heavy ? destination.heavy_lane : destination.light_lane;
 }
 
 void CommitShipper::mark_ready(ShipmentPtr shipment) {
+  Lane& lane = choose_lane(*shipment);
   {
-    const std::scoped_lock lock(mutex_);
-    ready_shipments_.push_back(std::move(shipment));
-    if (std::exchange(is_collection_scheduled_, true)) return;
+    const std::scoped_lock lock(lane.mutex);
+    lane.ready_shipments.push_back(std::move(shipment));
+    if (std::exchange(lane.is_scheduled, true)) return;
   }
-  loop_.post([this] { collect_shipments(); });
+  loop_.post([this, &lane] { run_lane(lane); });
 }
 
-void CommitShipper::collect_shipments() {
+void CommitShipper::run_lane(Lane& lane) {
   std::vector<ShipmentPtr> shipments;
   {
-    const std::scoped_lock lock(mutex_);
-    shipments.swap(ready_shipments_);
-    is_collection_scheduled_ = !shipments.empty();
+    const std::scoped_lock lock(lane.mutex);
+    shipments.swap(lane.ready_shipments);
+    lane.is_scheduled = !shipments.empty() || !lane.queue.empty();
+    if (!lane.is_scheduled) return lane.timer.cancel();
   }
-  if (shipments.empty()) return collection_timer_.cancel();
   const TimePoint now = Clock::now();
-  collection_timer_.start_at(
-      now + std::min(std::ssize(shipments) * kBatchIntervalPerRun, kMaxBatchInterval),
-      [this] { collect_shipments(); });
+  lane.timer.start_at(now + (lane.is_heavy ? kHeavyBatchInterval : kLightBatchInterval),
+                      [this, &lane] { run_lane(lane); });
   for (const ShipmentPtr& shipment : shipments) {
     if (!shipment->is_active) continue;
     if (shipment->mirror->has_failed()) {
       on_change_(shipment->volume);
     } else if (deadlines_.try_emplace(shipment, now + kConfirmationTimeout).second) {
-      queue_shipment(shipment);
+      queue_shipment(shipment, lane);
     }
   }
   if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
-}
-
-void CommitShipper::queue_shipment(const ShipmentPtr& shipment) {
-  Lane& lane = get_lane(*shipment, shipment->mirror->get_backlog_bytes() > kMaxSmallRunBytes);
-  lane.queue.push_back(shipment);
-  if (lane.queue.size() == 1) loop_.defer([this, &lane] { start_batches(lane); });
-}
-
-void CommitShipper::start_batches(Lane& lane) {
-  const size_t max_batch_count = lane.is_bulk ? kMaxBulkBatchCount : kMaxSmallBatchCount;
-  while (!lane.queue.empty() && lane.batch_count < max_batch_count) {
+  while (!lane.queue.empty() &&
+         lane.batch_count < (lane.is_heavy ? kMaxHeavyBatchCount : kMaxLightBatchCount)) {
     ++lane.batch_count;
     spawn_task(ship_batch(lane), [this, &lane] {
-      --lane.batch_count;
-      start_batches(lane);
-      if (deadlines_.empty()) collect_shipments();  // A lone writer does not wait for the timer.
+      if (--lane.batch_count == 0) run_lane(lane);  // A lone writer does not wait for the timer.
     });
   }
 }
 
+// A heavy commit may have joined the backlog since the choice of `lane`.
+void CommitShipper::queue_shipment(const ShipmentPtr& shipment, Lane& lane) {
+  if (lane.is_heavy || !shipment->mirror->is_backlog_heavy()) return lane.queue.push_back(shipment);
+  Lane& heavy_lane = choose_lane(*shipment);
+  heavy_lane.queue.push_back(shipment);
+  if (heavy_lane.timer.get_expiry_time() == TimePoint::max()) run_lane(heavy_lane);
+}
+
 Task<> CommitShipper::ship_batch(Lane& lane) {
   pb::ShipCommits::Request request;
+  request.set_is_heavy(lane.is_heavy);
   std::vector<ShipmentPtr> batch;
-  // The standby paces each volume by itself, so bulk runs share no reply.
-  for (size_t byte_count = 0;
-       !lane.queue.empty() && byte_count < kMaxBatchBytes && (!lane.is_bulk || batch.empty());
+  for (size_t byte_count = 0; !lane.queue.empty() && byte_count < kMaxBatchBytes;
        lane.queue.pop_front()) {
     const Shipment& shipment = *batch.emplace_back(std::move(lane.queue.front()));
-    auto [first_sequence, commits] =
-        shipment.mirror->copy_backlog(lane.is_bulk ? kMaxBatchBytes : kMaxSmallRunBytes);
+    auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes);
     pb::ShipCommits::Run& run = *request.add_runs();
     run.set_volume_id(std::to_underlying(shipment.volume));
     run.set_attachment_id(shipment.attachment_id);
@@ -123,8 +124,9 @@ Task<> CommitShipper::ship_batch(Lane& lane) {
       run.add_commits(std::move(commit));
     }
   }
+  if (!lane.channel) lane.channel.emplace(loop_, credentials_, lane.server, SessionId{});
   const auto reply =
-      co_await lane.channel.call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+      co_await lane.channel->call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
   std::vector<ShipmentPtr> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
@@ -136,7 +138,8 @@ Task<> CommitShipper::ship_batch(Lane& lane) {
   }
   if (repeated.empty()) co_return;
   co_await loop_.sleep_for(kRetryDelay);
-  for (const ShipmentPtr& shipment : repeated) queue_shipment(shipment);
+  for (const ShipmentPtr& shipment : repeated) queue_shipment(shipment, lane);
+  run_lane(lane);
 }
 
 void CommitShipper::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,

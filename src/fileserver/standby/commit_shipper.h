@@ -8,8 +8,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
-#include <tuple>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -19,9 +19,6 @@
 #include "volume/commit_mirror.h"
 
 namespace cellfs::fileserver {
-
-// A larger backlog is shipped in batches of its own, apart from the small runs.
-inline constexpr size_t kMaxSmallRunBytes = 128 * kKiB;
 
 // The commits of one attachment. Its plain fields are constant once it has a mirror.
 struct Shipment {
@@ -47,22 +44,36 @@ class CommitShipper {
   void start_shipment(ShipmentPtr shipment);
 
  private:
-  // Each server has two, so that small commits never wait for another volume's bulk data.
+  // Each server has a light and a heavy one, with separate connections.
   struct Lane {
-    Lane(EventLoop& loop, const rpc::Credentials& credentials, const Endpoint& server, bool is_bulk)
-        : channel(loop, credentials, server, SessionId{}), is_bulk(is_bulk) {}
+    Lane(EventLoop& loop, Endpoint server, bool is_heavy)
+        : server(std::move(server)), is_heavy(is_heavy), timer(loop) {}
 
-    rpc::Channel channel;
-    const bool is_bulk;
+    const Endpoint server;
+    const bool is_heavy;
+    std::optional<rpc::Channel> channel;
     std::deque<ShipmentPtr> queue;
     size_t batch_count = 0;  // In flight.
+    Timer timer;
+
+    std::mutex mutex;  // Guards the rest.
+    std::vector<ShipmentPtr> ready_shipments;
+    bool is_scheduled = false;  // run_lane will be called.
   };
 
-  Lane& get_lane(const Shipment& shipment, bool is_bulk);
-  void mark_ready(ShipmentPtr shipment);  // On any thread. The rest run on the loop.
-  void collect_shipments();
-  void queue_shipment(const ShipmentPtr& shipment);
-  void start_batches(Lane& lane);
+  struct Destination {
+    Destination(EventLoop& loop, const Endpoint& server)
+        : light_lane(loop, server, /*is_heavy=*/false), heavy_lane(loop, server, /*is_heavy=*/true) {}
+
+    Lane light_lane;
+    Lane heavy_lane;
+  };
+
+  // These two run on any thread, and the rest on the loop.
+  Lane& choose_lane(const Shipment& shipment);
+  void mark_ready(ShipmentPtr shipment);
+  void run_lane(Lane& lane);
+  void queue_shipment(const ShipmentPtr& shipment, Lane& lane);
   Task<> ship_batch(Lane& lane);
   void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
                   const Result<>& result);
@@ -71,15 +82,13 @@ class CommitShipper {
   EventLoop& loop_;
   const rpc::Credentials credentials_;
   const std::function<void(VolumeId)> on_change_;
-  std::map<std::tuple<std::string, std::string, bool>, Lane, std::less<>> lanes_;
-  // Of the shipments that are queued or in a batch. Each is in at most one.
+  // Of the shipments that are in a lane's queue or in a batch. Each is in at most one.
   std::unordered_map<ShipmentPtr, TimePoint> deadlines_;
   Timer deadline_timer_{loop_};
-  Timer collection_timer_{loop_};
 
-  std::mutex mutex_;  // Guards the rest.
-  std::vector<ShipmentPtr> ready_shipments_;
-  bool is_collection_scheduled_ = false;
+  std::mutex mutex_;  // Guards the rest, but not the elements.
+  std::map<std::pair<std::string, std::string>, sched::MirrorId> ids_;  // By name and address.
+  std::deque<Destination> destinations_;  // At ID - 1.
 };
 
 }  // namespace cellfs::fileserver

@@ -23,8 +23,8 @@ void mark_unpaired(volume::Transaction& transaction);
 
 class StandbyCopies {
  public:
-  StandbyCopies(Context& context, LeaseGrantors& grantors, EventLoop& mirror_loop)
-      : context_(context), grantors_(grantors), applier_(mirror_loop) {}
+  StandbyCopies(Context& context, LeaseGrantors& grantors)
+      : context_(context), grantors_(grantors) {}
 
   void add_handlers(rpc::Server& server);
 

@@ -137,6 +137,8 @@ class DiskSimulation {
     part.byte_count /= request->read_count;
     for (int64_t index = 1; index < request->read_count; ++index) schedule_transfer(part);
     events_.emplace(schedule_transfer(part) + request->cpu_wait, [this, request] {
+      if (request->transfer.direction == DiskDirection::kWrite)
+        scheduler_.record_device_write(request->start_time, request->transfer.byte_count, now_);
       scheduler_.finish_request(*request, request->transfer.byte_count, now_);
       usage[request->transfer.account].byte_count += request->transfer.byte_count;
       request->on_done();
