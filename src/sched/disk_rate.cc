@@ -33,8 +33,14 @@ void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now)
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
-  // A saturated device delays again within the next sample. A pause with another cause rarely does.
-  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) return;
+  const TimePoint previous_time = std::exchange(delay_time_, now);
+  // A saturated device delays requests in every sample, and not soon after a backoff. So a pause
+  // that fits neither has another cause, and the previous one probably had too.
+  if (start_time > previous_time + kDiskSampleInterval &&
+      start_time < previous_time + kMinDiskBackoffInterval) {
+    growth_ = kMaxDiskRateGrowth;
+    return;
+  }
   if (now < backoff_time_ + kMinDiskBackoffInterval)
     delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
   bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);

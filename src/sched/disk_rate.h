@@ -8,9 +8,9 @@ namespace cellfs::sched {
 // in flight would not do: a disk with a provisioned rate is fast until its budget is spent, and
 // then stalls every request. Not thread-safe.
 //
-// The rate grows while it is used, and falls when requests are delayed beyond a limit twice in
-// short succession. If the delays continue, they have another cause, and the limit rises until they
-// end.
+// The rate grows while it is used, and falls when requests are delayed beyond a limit. Delays that
+// continue have another cause. Isolated ones are then ignored, and others raise the limit until
+// they end.
 class DiskRate {
  public:
   // A delay counts if `min_delayed_count` consecutive requests have it.
