@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
-constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
+constexpr size_t kMaxSmallFrameBytes = 24 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kFullDiskRetryDelay = 50ms;
@@ -180,10 +180,9 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
     result = write_bytes(builder.get_address(), bytes);
   }
   TRY(result);
+  mean_frame_bytes_ = (15 * mean_frame_bytes_ + bytes.size()) / 16;
   if (uint64_t end = builder.get_address().offset + bytes.size(); end > file_size_) {
-    const bool is_small_commit =
-        bytes.size() <= kMaxSmallFrameBytes && !builder.get_operations().empty();
-    if (is_small_commit) end += write_zeros(end);
+    if (mean_frame_bytes_ <= kMaxSmallFrameBytes && !builder.get_operations().empty()) end += write_zeros(end);
     disk_space_.record_file_growth(end - file_size_);
     segments_.add_size(file_segment_, end - std::exchange(file_size_, end));
   }
@@ -191,7 +190,7 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
 }
 
 // The sync of a frame that extends its file also writes the file system's metadata, which adds to
-// its time. So a small frame extends the file for its successors too.
+// its time. So while frames are small, one extends the file for its successors too.
 size_t SegmentWriter::write_zeros(uint64_t offset) {
   static const AlignedBuffer zeros(kZeroFillBytes, '\0');
   const bool fits =

@@ -97,6 +97,7 @@ class SegmentWriter {
   std::optional<File> file_;
   SegmentId file_segment_ = 0;
   uint64_t file_size_ = 0;
+  size_t mean_frame_bytes_ = 0;  // A moving mean.
 
   std::thread thread_;
 };
