@@ -119,11 +119,11 @@ DiskScheduler::Account& DiskScheduler::get_account(Queue& queue, DiskAccountId i
 
 bool DiskScheduler::can_start_as_light(const Queue& queue, const Request& request) {
   const Account& account = *request.account_;
-  return request.demand_.account >= 0 && !request.demand_.is_heavy && queue.requests.is_light(account.flow) &&
+  return request.demand_.account >= 0 && !request.demand_.is_heavy &&
+         queue.requests.is_light(account.flow) &&
          account.flow.get_entry_count() == (request.is_queued() ? 1 : 0) &&
          account.in_flight.request_count < kMaxLightUserRequestCount &&
-         account.in_flight.byte_count < kDiskBurstBytes &&
-         queue.has_room(queue.light) &&
+         account.in_flight.byte_count < kDiskBurstBytes && queue.has_room(queue.light) &&
          (request.mirror_ == nullptr || queue.has_room(request.mirror_->light));
 }
 

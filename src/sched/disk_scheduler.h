@@ -146,7 +146,7 @@ class DiskScheduler {
   std::array<Queue, 2> queues_{
       Queue{kMaxDiskReadCount, kMinReadWindowBytes, kMinDelayedDiskReadCount},
       Queue{kMaxDiskWriteCount, kMinWriteWindowBytes, /*min_delayed_count=*/1}};
-  std::map<MirrorId, Mirror> mirrors_;  // Never removed: there is at most one for each server.
+  std::map<MirrorId, Mirror> mirrors_;    // Never removed: there is at most one for each server.
   std::array<LightUser, 2> light_users_;  // The latest first.
 };
 

@@ -182,7 +182,8 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
   TRY(result);
   mean_frame_bytes_ = (15 * mean_frame_bytes_ + bytes.size()) / 16;
   if (uint64_t end = builder.get_address().offset + bytes.size(); end > file_size_) {
-    if (mean_frame_bytes_ <= kMaxSmallFrameBytes && !builder.get_operations().empty()) end += write_zeros(end);
+    if (mean_frame_bytes_ <= kMaxSmallFrameBytes && !builder.get_operations().empty())
+      end += write_zeros(end);
     disk_space_.record_file_growth(end - file_size_);
     segments_.add_size(file_segment_, end - std::exchange(file_size_, end));
   }

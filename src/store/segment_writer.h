@@ -35,7 +35,8 @@ class SegmentWriter {
     std::function<void(const FrameBuilder&, const Result<>&)> on_frame_done;
   };
 
-  SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, DiskQueue& disk_queue, Options options);
+  SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, DiskQueue& disk_queue,
+                Options options);
   ~SegmentWriter();  // Writes what was submitted.
 
   // The blob is written with the next commit or flush.

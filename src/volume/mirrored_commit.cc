@@ -116,11 +116,13 @@ Result<size_t> apply_commits(Transaction& transaction, std::span<const std::stri
   size_t count = 0;
   for (const std::string_view bytes : commits) {
     if (!commit.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
-      return make_error(ErrorCode::kInvalidArgument, "a commit of {} bytes is malformed", bytes.size());
+      return make_error(ErrorCode::kInvalidArgument, "a commit of {} bytes is malformed",
+                        bytes.size());
     TRY(apply_commit(transaction, commit));
     ++count;
     // No change may follow a snapshot or hidden pages within a transaction.
-    if (changes.has_changed_metadata() || changes.get_change_count() >= kMaxSharedChangeCount) break;
+    if (changes.has_changed_metadata() || changes.get_change_count() >= kMaxSharedChangeCount)
+      break;
   }
   return count;
 }

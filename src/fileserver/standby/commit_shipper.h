@@ -63,7 +63,8 @@ class CommitShipper {
 
   struct Destination {
     Destination(EventLoop& loop, const Endpoint& server)
-        : light_lane(loop, server, /*is_heavy=*/false), heavy_lane(loop, server, /*is_heavy=*/true) {}
+        : light_lane(loop, server, /*is_heavy=*/false),
+          heavy_lane(loop, server, /*is_heavy=*/true) {}
 
     Lane light_lane;
     Lane heavy_lane;
@@ -88,7 +89,7 @@ class CommitShipper {
 
   std::mutex mutex_;  // Guards the rest, but not the elements.
   std::map<std::pair<std::string, std::string>, sched::MirrorId> ids_;  // By name and address.
-  std::deque<Destination> destinations_;  // At ID - 1.
+  std::deque<Destination> destinations_;                                // At ID - 1.
 };
 
 }  // namespace cellfs::fileserver
