@@ -11,6 +11,8 @@
 namespace cellfs::cli {
 namespace {
 
+constexpr Duration kWaitInterval = 200ms;
+
 using ServerReply = Result<pb::GetServerStatus::Reply>;
 using SupervisorReply = Result<pb::GetSupervisorStatus::Reply>;
 
@@ -158,6 +160,7 @@ bool CellSurvey::is_ready() const {
 }
 
 Result<> CellSurvey::check_protection() const {
+  if (!is_ready()) return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
   const bool are_in_sync = std::ranges::all_of(nodes, [](const auto& item) {
     const pb::ServerStatus& status = item.second.status;
     return count_volumes(status, "out_of_sync", "cellfs_standby_volumes") == 0 &&
@@ -193,6 +196,14 @@ uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
 
 Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline) {
   co_return co_await Surveyor(context, deadline).run();
+}
+
+Task<Result<CellSurvey>> wait_for_protection(Context& context, TimePoint deadline) {
+  while (true) {
+    CO_TRY_ASSIGN(CellSurvey survey, co_await survey_cell(context, Clock::now() + kSurveyTimeout));
+    if (survey.check_protection() || Clock::now() >= deadline) co_return survey;
+    co_await context.loop.sleep_for(kWaitInterval);
+  }
 }
 
 }  // namespace cellfs::cli

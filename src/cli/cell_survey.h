@@ -11,6 +11,9 @@
 
 namespace cellfs::cli {
 
+// Leaves `cellfs status` time to start and print within 2 s.
+inline constexpr Duration kSurveyTimeout = 1500ms;
+
 struct SurveyedNode {
   std::string state;  // A process state, "not_ready" or "unreachable".
   bool has_server_answered = false;
@@ -21,8 +24,8 @@ struct SurveyedNode {
 struct CellSurvey {
   // True if the location database has a majority and a root volume, and every node serves.
   bool is_ready() const;
-  // kTimeout, with the cause, unless every volume has the copies that it should have, where it
-  // should have them. Only then can a further server restart without an outage.
+  // kTimeout, with the cause, unless it is ready and every volume has the copies that it should
+  // have, where it should have them. Only then can a further server restart without an outage.
   Result<> check_protection() const;
 
   std::map<std::string, SurveyedNode> nodes;
@@ -41,5 +44,7 @@ uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
 // Asks every node at once: those in [[servers]] and those that the location database knows. Returns
 // at `deadline` at the latest, and fails only if the caller's token is refused.
 Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline);
+// Repeats that until the cell is ready and protected, or until `deadline`. Returns the last survey.
+Task<Result<CellSurvey>> wait_for_protection(Context& context, TimePoint deadline);
 
 }  // namespace cellfs::cli

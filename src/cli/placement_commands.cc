@@ -10,12 +10,14 @@ namespace cellfs::cli {
 namespace {
 
 using maintenance::PlannedMove;
-using maintenance::ServerSpace;
+using maintenance::StorageUnit;
 using maintenance::Tool;
 
 // A small move mostly waits for clients. Each server limits its own transfers.
 constexpr size_t kJobConcurrency = 64;
 constexpr size_t kMaxDrainPassCount = 10;
+constexpr Duration kPlannerPollInterval = 200ms;
+constexpr Duration kPlannerTimeout = 15s;
 constexpr Duration kMinLoadDuration = 1s;
 constexpr Duration kDefaultLoadDuration = 10s;
 
@@ -38,40 +40,54 @@ class PlacementCommand : public ToolCommand {
     arguments.add_flag("--dry-run", is_dry_run_, "Print the plan and change nothing");
   }
 
-  static Task<Result<ServerSpace>> fetch_space(Tool& tool, std::string server) {
-    ServerSpace space{.name = server, .zone = get_zone(tool, server)};
+  // The partitions of `server` that can receive volumes.
+  static Task<Result<std::vector<StorageUnit>>> fetch_partitions(Tool& tool,
+                                                                 const pb::ServerEntry& server) {
     CO_TRY_ASSIGN(const auto reply,
-                  co_await tool.call<pb::ListPartitions>(server, {}, kListingTimeout));
-    for (const pb::LocalPartition& partition : reply.partitions()) {
-      if (!partition.problem().empty()) continue;
-      space.capacity_bytes += partition.capacity_bytes();
-      space.available_bytes += partition.capacity_bytes() - partition.used_bytes();
-    }
+                  co_await tool.call<pb::ListPartitions>(server.name(), {}, kListingTimeout));
     // The whole server is no target, and balance moves none of its volumes: they may be stuck too.
     if (std::ranges::any_of(reply.partitions(), &pb::LocalPartition::is_stuck)) {
-      fmt::print(stderr, "warning: a partition of {} is stuck\n", escape_text(server));
-      space.capacity_bytes = 0;
+      fmt::print(stderr, "warning: a partition of {} is stuck\n", escape_text(server.name()));
+      co_return {};
     }
-    CO_TRY_ASSIGN(const auto volumes, co_await tool.list_volumes(server, {}));
+    std::vector<StorageUnit> partitions;
+    for (const pb::LocalPartition& partition : reply.partitions()) {
+      const auto* store =
+          find_element(server.stores(), partition.store_id(), &pb::StoreEntry::store_id);
+      if (!partition.problem().empty() || partition.capacity_bytes() == 0 ||
+          (store != nullptr && store->is_slow())) {
+        continue;
+      }
+      partitions.push_back({.name = server.name(),
+                            .capacity_bytes = partition.capacity_bytes(),
+                            .available_bytes = partition.capacity_bytes() - partition.used_bytes(),
+                            .zone = server.zone(),
+                            .store_id = partition.store_id()});
+    }
+    CO_TRY_ASSIGN(const auto volumes, co_await tool.list_volumes(server.name(), {}));
     for (const pb::LocalVolume& volume : volumes) {
-      if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) continue;
-      space.used_bytes += volume.used_bytes();
-      space.call_cost += volume.call_cost();
+      StorageUnit* partition = find_element(partitions, volume.store_id(), &StorageUnit::store_id);
+      if (partition == nullptr || volume.state() == pb::VOLUME_STATE_HANDED_OFF) continue;
+      partition->used_bytes += volume.used_bytes();
+      partition->call_cost += volume.call_cost();
       if (volume.is_replica()) continue;
-      space.volumes.push_back(
+      partition->volumes.push_back(
           {volume.id(), volume.name(), volume.used_bytes(), volume.call_cost()});
     }
-    co_return space;
+    co_return partitions;
   }
 
-  // The servers that can receive volumes. The others are left out with a warning.
-  static Task<std::vector<ServerSpace>> fetch_targets(Tool& tool, std::string excluded_server) {
-    std::vector<ServerSpace> targets;
+  // Those of all servers that can receive volumes. A silent one is left out with a warning.
+  static Task<std::vector<StorageUnit>> fetch_targets(Tool& tool, std::string excluded_server) {
+    std::vector<StorageUnit> targets;
     for (const auto& [name, entry] : tool.get_servers()) {
-      if (name == excluded_server || entry.is_draining()) continue;
-      auto space = co_await fetch_space(tool, name);
-      if (!space) fmt::print(stderr, "warning: skipping {}\n", escape_text(space.error().message));
-      if (space && space->capacity_bytes > 0) targets.push_back(*std::move(space));
+      if (name == excluded_server || entry.is_draining() || entry.has_slow_link()) continue;
+      auto partitions = co_await fetch_partitions(tool, entry);
+      if (partitions) {
+        std::ranges::move(*partitions, std::back_inserter(targets));
+      } else {
+        fmt::print(stderr, "warning: skipping {}\n", escape_text(partitions.error().message));
+      }
     }
     co_return targets;
   }
@@ -90,7 +106,11 @@ class PlacementCommand : public ToolCommand {
     has_failures_ |= !result;
     if (!result) return outcome_.add_failure(add_context(result.error(), move.volume.name).error());
     rows_.push_back(
-        {{"volume", move.volume.name}, {"source", move.source}, {"target", move.target}});
+        {{"volume", move.volume.name},
+         {"source", move.source},
+         {"target", move.target},
+         {"partition",
+          move.target_store_id != 0 ? Json(fmt::format("{:016x}", move.target_store_id)) : Json()}});
     outcome_.add_success(rows_.back());
   }
 
@@ -99,16 +119,6 @@ class PlacementCommand : public ToolCommand {
     if (!target && is_obsolete_plan(target.error())) return;
     record_move({{volume_id, std::move(copy_name)}, source, target.value_or("")},
                 target ? Result<>() : std::unexpected(target.error()));
-  }
-
-  // Lets the database choose the server.
-  Task<> replace_standby(Context& context, const pb::VolumeEntry& entry, std::string source) {
-    Result<std::string> target = "(automatic)";
-    if (!is_dry_run_) target = co_await add_standby(context, entry, {});
-    if (target == source) {
-      target = make_error(ErrorCode::kNoSpace, "no server of another zone can take it");
-    }
-    record_replacement(entry.id(), entry.name() + " (standby)", source, target);
   }
 
   Result<> report_outcome(const Context& context) const {
@@ -126,6 +136,7 @@ class PlacementCommand : public ToolCommand {
     request.set_volume_id(move.volume.id);
     request.set_kind(pb::JOB_KIND_MOVE);
     request.set_target_server(move.target);
+    request.set_target_store_id(move.target_store_id);
     request.set_expected_server(move.source);
     const Result<pb::Job> job = co_await start_job_in_turn(context, request);
     if (!job) {
@@ -155,40 +166,35 @@ class BalanceCell : public PlacementCommand {
       co_return make_error(ErrorCode::kInvalidArgument, "--duration needs --load and at least {} s",
                            kMinLoadDuration / 1s);
     }
-    auto servers = co_await fetch_targets(tool, {});
+    auto units = co_await fetch_targets(tool, {});
     if (balances_load_) {
       co_await tool.get_loop().sleep_for(duration_.value_or(kDefaultLoadDuration));
-      servers = maintenance::subtract_call_costs(co_await fetch_targets(tool, {}), servers);
+      units = maintenance::subtract_call_costs(
+          maintenance::merge_partitions(co_await fetch_targets(tool, {})),
+          maintenance::merge_partitions(units));
     }
-    if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no file server is usable");
+    if (units.empty()) co_return make_error(ErrorCode::kUnavailable, "no file server is usable");
+    CO_TRY(co_await add_standbys(tool, units));
     const auto plan_moves =
         balances_load_ ? maintenance::plan_load_balance : maintenance::plan_balance;
-    co_await run_moves(context, plan_moves(servers, tolerance_percent_ / 100.0));
-    CO_TRY(co_await separate_zones(context, tool, servers));
+    co_await run_moves(context, plan_moves(units, tolerance_percent_ / 100.0));
     co_return report_outcome(context);
   }
 
-  // Replaces the standbys that are in their volumes' zones, if one of `targets` is in another.
-  Task<Result<>> separate_zones(Context& context, Tool& tool,
-                                const std::vector<ServerSpace>& targets) {
-    const auto has_target_outside = [&](const std::string& zone) {
-      return std::ranges::any_of(targets,
-                                 [&](const ServerSpace& target) { return target.zone != zone; });
-    };
-    if (std::ranges::none_of(tool.get_servers(), [&](const auto& item) {
-          return has_target_outside(item.second.zone());
-        }))
-      co_return {};
-    CO_TRY_ASSIGN(auto entries, co_await tool.get_location().list_volumes(
-                                    "", client::Consistency::kLinearizable, tool.get_deadline()));
-    std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
-      const std::string zone = get_zone(tool, entry.server());
-      return !entry.has_standby() || get_zone(tool, entry.standby().server()) != zone ||
-             !has_target_outside(zone);
-    });
-    co_await run_concurrently(entries.size(), kJobConcurrency, [&](size_t index) {
-      return replace_standby(context, entries[index], entries[index].standby().server());
-    });
+  static Task<Result<>> add_standbys(Tool& tool, std::vector<StorageUnit>& units) {
+    CO_TRY_ASSIGN(const auto entries,
+                  co_await tool.get_location().list_volumes("", client::Consistency::kLinearizable,
+                                                            tool.get_deadline()));
+    for (StorageUnit& unit : units) {
+      for (maintenance::MovableVolume& volume : unit.volumes) {
+        const auto entry = std::ranges::lower_bound(entries, volume.id, {}, &pb::VolumeEntry::id);
+        if (entry == entries.end() || entry->id() != volume.id || !entry->has_standby()) continue;
+        // Within the volume's own zone, a move changes nothing about that.
+        if (const std::string zone = get_zone(tool, entry->standby().server()); zone != unit.zone)
+          volume.standby_zone = zone;
+        if (entry->standby().is_in_sync()) volume.standby_store_id = entry->standby().store_id();
+      }
+    }
     co_return {};
   }
 
@@ -270,11 +276,13 @@ class DrainServer : public PlacementCommand {
   }
 
   Task<Result<>> run_pass(Context& context, Tool& tool, std::vector<pb::VolumeEntry> entries) {
-    CO_TRY_ASSIGN(ServerSpace source, co_await fetch_space(tool, server_));
+    StorageUnit source{.name = server_};
     // Only the sizes come from the server, which does not list its removed volumes.
+    CO_TRY_ASSIGN(const auto volumes, co_await tool.list_volumes(server_, {}));
     std::map<uint64_t, uint64_t> used_bytes_by_id;
-    for (const auto& volume : std::exchange(source.volumes, {}))
-      used_bytes_by_id[volume.id] = volume.used_bytes;
+    for (const pb::LocalVolume& volume : volumes) {
+      if (!volume.is_replica()) used_bytes_by_id[volume.id()] = volume.used_bytes();
+    }
     for (const pb::VolumeEntry& entry : entries) {
       // The move of an arriving volume waits for the job that brings it.
       if (entry.server() != server_ && entry.job().target_server() != server_) continue;
@@ -287,17 +295,75 @@ class DrainServer : public PlacementCommand {
     CO_TRY_ASSIGN(const auto moves, maintenance::plan_drain(std::move(source), std::move(targets)));
     co_await run_moves(context, moves, /*ignores_stale=*/true);
 
-    CO_TRY_ASSIGN(entries, co_await list_remaining_entries(tool));
-    co_await run_concurrently(entries.size(), kJobConcurrency,
-                              [&](size_t index) { return drain_replica(tool, entries[index]); });
-    co_await run_concurrently(entries.size(), kJobConcurrency,
-                              [&](size_t index) { return drain_standby(context, entries[index]); });
+    std::erase_if(entries, [&](const pb::VolumeEntry& entry) { return !has_standby_copy(entry); });
+    CO_TRY_ASSIGN(const auto remaining, co_await list_remaining_entries(tool));
+    co_await run_concurrently(remaining.size(), kJobConcurrency,
+                              [&](size_t index) { return drain_replica(tool, remaining[index]); });
+    // The planner may have finished some, and the moves may have exchanged roles.
+    std::map<uint64_t, pb::VolumeEntry> standbys;
+    for (const auto* list : {&std::as_const(entries), &remaining}) {
+      for (const pb::VolumeEntry& entry : *list) {
+        if (has_standby_copy(entry)) standbys[entry.id()] = entry;
+      }
+    }
+    co_return co_await drain_standbys(context, tool, std::move(standbys));
+  }
+
+  // The planner moves the standbys of a draining server, except those of removed volumes.
+  Task<Result<>> drain_standbys(Context& context, Tool& tool,
+                                std::map<uint64_t, pb::VolumeEntry> entries_by_id) {
+    if (!is_dry_run_) CO_TRY(co_await wait_for_planner(tool));
+    std::vector<pb::VolumeEntry> entries;
+    entries.reserve(entries_by_id.size());
+    for (auto& [id, entry] : entries_by_id) entries.push_back(std::move(entry));
+    co_await run_concurrently(entries.size(), kJobConcurrency, [&](size_t index) {
+      return drain_standby(context, tool, entries[index]);
+    });
     co_return {};
   }
 
-  Task<> drain_standby(Context& context, const pb::VolumeEntry& entry) {
-    if (!has_standby_copy(entry)) co_return;
-    co_await replace_standby(context, entry, server_);
+  // Returns when no standby is left, or none has been on its way for kPlannerTimeout.
+  Task<Result<>> wait_for_planner(Tool& tool) const {
+    size_t previous_count = SIZE_MAX;
+    for (TimePoint advance_time; true; co_await tool.get_loop().sleep_for(kPlannerPollInterval)) {
+      CO_TRY_ASSIGN(auto entries, co_await list_remaining_entries(tool));
+      std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
+        return !has_standby_copy(entry) || entry.purge_time_ns() != 0;
+      });
+      CO_TRY(co_await tool.load_servers());
+      const bool is_copying = std::ranges::any_of(entries, [&](const pb::VolumeEntry& entry) {
+        const auto is_running = [&](const std::string& name) {
+          const auto server = tool.find_server(name);
+          return server && !(*server)->is_unresponsive();
+        };
+        return is_running(entry.server()) && is_running(entry.standby().server()) &&
+               (!entry.next_standby_server().empty() || entry.standby().server() != server_);
+      });
+      if (is_copying || std::exchange(previous_count, entries.size()) != entries.size())
+        advance_time = Clock::now();
+      if (entries.empty() || Clock::now() >= advance_time + kPlannerTimeout) co_return {};
+    }
+  }
+
+  Task<> drain_standby(Context& context, Tool& tool, const pb::VolumeEntry& entry) {
+    Result<std::string> target = "(automatic)";
+    if (!is_dry_run_ && entry.purge_time_ns() != 0) {
+      target = co_await add_standby(context, entry, {});
+    } else if (!is_dry_run_) {
+      target = co_await find_new_standby(tool, entry.id());
+    }
+    record_replacement(entry.id(), entry.name() + " (standby)", server_, target);
+  }
+
+  Task<Result<std::string>> find_new_standby(Tool& tool, uint64_t volume_id) const {
+    CO_TRY_ASSIGN(const auto lookup,
+                  co_await tool.get_location().lookup_volume(
+                      VolumeId{volume_id}, client::Consistency::kLinearizable, tool.get_deadline()));
+    if (!has_standby_copy(lookup.volume())) co_return lookup.volume().standby().server();
+    co_return make_error(ErrorCode::kNoSpace,
+                         "its standby stays, because {} does not answer or no other running file "
+                         "server has space for it",
+                         lookup.volume().server());
   }
 
   Task<> drain_replica(Tool& tool, const pb::VolumeEntry& entry) {
@@ -312,7 +378,7 @@ class DrainServer : public PlacementCommand {
 };
 
 const Registration<BalanceCell> kBalance(
-    "balance", "Move volumes until the servers are equally full or loaded",
+    "balance", "Move volumes until the disks are equally full, or the servers equally loaded",
     "cellfs balance --dry-run");
 const Registration<DrainServer> kDrain("server drain",
                                        "Move all volumes and read-only copies off a file server",

@@ -1,7 +1,7 @@
 // `cellfs server`: one server's control channel and supervisor.
 #include <nlohmann/json.hpp>
 
-#include "cli/context.h"
+#include "cli/cell_survey.h"
 #include "cli/output.h"
 #include "supervisor/node_status.h"
 
@@ -9,6 +9,9 @@ namespace cellfs::cli {
 namespace {
 
 constexpr Duration kControlTimeout = 2s;
+constexpr Duration kActionTimeout = 2min;
+constexpr Duration kInitialProtectionTimeout = 30s;
+constexpr Duration kRestartProtectionTimeout = 30min;
 
 std::string format_metric_name(const pb::Metric& metric) {
   std::string labels;
@@ -75,6 +78,7 @@ class ShowServer : public ServerCommand {
 
 template <pb::ServerAction kAction>
 class ControlServer : public ServerCommand {
+ protected:
   void add_arguments(Arguments& arguments) override {
     ServerCommand::add_arguments(arguments);
     if (kAction != pb::SERVER_ACTION_START)
@@ -82,15 +86,91 @@ class ControlServer : public ServerCommand {
   }
 
   Task<Result<>> run(Context& context) override {
+    return control_server(context, context.get_deadline(kActionTimeout));
+  }
+
+  Task<Result<>> control_server(Context& context, TimePoint deadline) {
     pb::ControlServer::Request request;
     request.set_action(kAction);
     request.set_is_forced(is_forced_);
-    CO_TRY(
-        co_await call_supervisor<pb::ControlServer>(context, request, context.get_deadline(2min)));
+    CO_TRY(co_await call_supervisor<pb::ControlServer>(context, request, deadline));
     co_return {};
   }
 
   bool is_forced_ = false;
+};
+
+// Location members first, because an upgrade requires that. The sync site is their last, so that
+// there is only one election.
+std::vector<std::string> list_restart_order(const CellSurvey& survey) {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : survey.nodes) {
+    if (node.has_server_answered) names.push_back(name);
+  }
+  std::ranges::sort(names, {}, [&](const std::string& name) {
+    return std::tuple(std::ranges::count(survey.location_members, name) == 0,
+                     survey.nodes.at(name).status.is_sync_site(), name);
+  });
+  return names;
+}
+
+class RestartServer : public ControlServer<pb::SERVER_ACTION_RESTART> {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_optional("NODE", node_, "The server's name");
+    arguments.add_flag("--all", restarts_all_,
+                       "Every server in turn, each once all volumes are protected again");
+    arguments.add_flag("--force", is_forced_, "Kill it at once");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    if (restarts_all_ != node_.empty() || (restarts_all_ && is_forced_)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "expected either NODE, or --all without --force");
+    }
+    co_return co_await (restarts_all_ ? restart_all(context) : ControlServer::run(context));
+  }
+
+  Task<Result<>> restart_all(Context& context) {
+    CO_TRY_ASSIGN(
+        const CellSurvey survey,
+        co_await wait_for_protection(context, std::min(context.get_deadline(kUnlimitedTimeout),
+                                                       Clock::now() + kInitialProtectionTimeout)));
+    if (const Result<> checked = survey.check_protection(); !checked) {
+      co_return make_error(ErrorCode::kUnavailable, "restarted nothing: {}; see `cellfs status`",
+                           checked.error().message);
+    }
+    const std::vector<std::string> names = list_restart_order(survey);
+    Json rows = Json::array();
+    Result<> result;
+    for (ProgressBar bar("restarting"); result && rows.size() < names.size();) {
+      bar.show_progress(rows.size(), names.size());
+      node_ = names[rows.size()];
+      const Result<std::string> version = co_await restart_and_wait(context);
+      if (version) {
+        rows.push_back({{"node", node_}, {"version", *version}});
+      } else {
+        result = make_error(ErrorCode::kOutcomeUnknown,
+                            "stopped at {}, after {} of {} nodes: {}; see `cellfs status`", node_,
+                            rows.size(), names.size(), version.error().message);
+      }
+    }
+    print_result(rows, context.options.prints_json);
+    co_return result;
+  }
+
+  // Returns the version that the node then runs.
+  Task<Result<std::string>> restart_and_wait(Context& context) {
+    const auto get_deadline = [&](Duration timeout) {
+      return context.get_deadline(Clock::now() - context.start_time + timeout);
+    };
+    CO_TRY(co_await control_server(context, get_deadline(kActionTimeout)));
+    CO_TRY_ASSIGN(CellSurvey survey,
+                  co_await wait_for_protection(context, get_deadline(kRestartProtectionTimeout)));
+    CO_TRY(survey.check_protection());
+    co_return survey.nodes[node_].status.version();
+  }
+
+  bool restarts_all_ = false;
 };
 
 class ShowLogs : public ServerCommand {
@@ -115,7 +195,7 @@ class ShowLogs : public ServerCommand {
 const Registration<ShowServer> kStatus("server status",
                                        "Show a server's state, over its control channel",
                                        "cellfs server status file-0");
-const Registration<ControlServer<pb::SERVER_ACTION_RESTART>> kRestart(
+const Registration<RestartServer> kRestart(
     "server restart", "Restart a server through its supervisor, even a frozen one",
     "cellfs server restart file-0");
 const Registration<ControlServer<pb::SERVER_ACTION_STOP>> kStop(

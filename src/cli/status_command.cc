@@ -14,10 +14,7 @@
 namespace cellfs::cli {
 namespace {
 
-// Leaves time to start and print within 2 s.
-constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kDefaultWaitTimeout = 2min;
-constexpr Duration kWaitInterval = 200ms;
 constexpr Duration kMaxJobIdleTime = 30s;
 constexpr size_t kMaxRowCount = 15;
 constexpr size_t kMaxNameCount = 4;
@@ -141,7 +138,8 @@ Json describe_problems(const CellSurvey& survey) {
   };
   if (!survey.majority) {
     find_or_add("the location database accepts no changes: " + survey.majority.error().message,
-                "start or reconnect a majority of the location servers");
+                "start or reconnect a majority of the location servers; if their machine room is "
+ "gone for good, run `cellfs zone retire ZONE`");
   } else if (survey.lacks_root_volume) {
     find_or_add("there is no root volume",
                 "start a new cell's first file server, or run `cellfs volume create root.cell`");
@@ -257,21 +255,11 @@ class ShowStatus : public CellCommand {
 
   Task<Result<>> run(Context& context) override {
     const TimePoint deadline = context.get_deadline(waits_ ? kDefaultWaitTimeout : kSurveyTimeout);
-    CellSurvey survey;
-    while (true) {
-      CO_TRY_ASSIGN(
-          survey, co_await survey_cell(context, waits_ ? Clock::now() + kSurveyTimeout : deadline));
-      if (!waits_ || (survey.is_ready() && survey.check_protection()) ||
-          Clock::now() >= deadline)
-        break;
-      co_await context.loop.sleep_for(kWaitInterval);
-    }
+    const auto collect_survey = waits_ ? wait_for_protection : survey_cell;
+    CO_TRY_ASSIGN(const CellSurvey survey, co_await collect_survey(context, deadline));
     const Json cell = describe_cell(context.config.cell.name, survey);
     context.options.prints_json ? print_json(cell) : print_cell(cell, shows_all_);
-    if (!waits_) co_return {};
-    if (!survey.is_ready())
-      co_return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
-    co_return survey.check_protection();
+    co_return waits_ ? survey.check_protection() : Result<>();
   }
 
   bool shows_all_ = false;

@@ -211,6 +211,18 @@ void Consensus::vouch_for_disk(pb::Command command) {
   post([this, bytes = command.SerializeAsString()] { node_.vouch_for_disk(bytes); });
 }
 
+void Consensus::abandon_members(std::set<std::string> lost_members,
+                                std::vector<pb::Command> commands) {
+  std::vector<std::string> serialized_commands;
+  for (pb::Command& command : commands) {
+    command.set_time_ns(get_wall_time_ns());
+    serialized_commands.push_back(command.SerializeAsString());
+  }
+  post([this, lost_members = std::move(lost_members), commands = std::move(serialized_commands)] {
+    node_.abandon_members(lost_members, commands, Clock::now());
+  });
+}
+
 void Consensus::set_known_commit(raft::Position position) {
   post([this, position] { node_.set_known_commit(position); });
 }

@@ -1,5 +1,7 @@
 #include "location/member_service.h"
 
+#include <fmt/format.h>
+
 #include "base/log.h"
 #include "base/random.h"
 #include "base/repeated_field.h"
@@ -61,7 +63,12 @@ void MemberService::add_handlers(rpc::Server& server) {
         spawn_task(forward_vouch(std::move(call), request.member()));
       });
     }
-    vouch_for_disk(call.get_identity());
+    if (request.lost_members().empty()) {
+      vouch_for_disk(call.get_identity());
+    } else {
+      abandon_members(call.get_identity(),
+                      {request.lost_members().begin(), request.lost_members().end()});
+    }
     call.send_reply(pb::VouchForDisk::Reply());
   });
   server.add_handler<pb::ForwardVouch>([this](rpc::Call call, const auto& request) {
@@ -72,16 +79,37 @@ void MemberService::add_handlers(rpc::Server& server) {
   });
 }
 
-void MemberService::vouch_for_disk(const auth::Identity& administrator) {
-  log_warning("{} vouches for this member's disk", administrator.name);
+template <typename Method>
+pb::Command MemberService::make_command(const auth::Identity& administrator,
+                                        const Method::Request& request) const {
   pb::Command command;
-  command.set_method_id(rpc::get_declaration<pb::SkipLostNumbers>().id());
+  command.set_method_id(rpc::get_declaration<Method>().id());
+  command.set_request(request.SerializeAsString());
   command.mutable_request_id()->set_client_id(generate_random_id());
   command.set_user(std::to_underlying(administrator.user));
   command.set_user_name(administrator.name);
   command.set_role_mask(administrator.role_mask);
   command.set_rule_version(replica_.read_database(choose_rule_version));
   command.set_new_database_id(generate_random_id());
+  return command;
+}
+
+void MemberService::abandon_members(const auth::Identity& administrator,
+                                    std::set<std::string> names) {
+  log_warning("{} declares the members {} lost", administrator.name, fmt::join(names, ", "));
+  std::vector commands = {make_command<pb::SkipLostNumbers>(administrator, {})};
+  for (const std::string& name : names) {
+    pb::ChangeMember::Request removal;
+    removal.set_name(name);
+    removal.set_records_removal(true);
+    commands.push_back(make_command<pb::ChangeMember>(administrator, removal));
+  }
+  consensus_.abandon_members(std::move(names), std::move(commands));
+}
+
+void MemberService::vouch_for_disk(const auth::Identity& administrator) {
+  log_warning("{} vouches for this member's disk", administrator.name);
+  pb::Command command = make_command<pb::SkipLostNumbers>(administrator, {});
   if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
       !is_skip_pending_.exchange(true)) {
     replica_.get_loop().post([this, administrator, request_id = command.request_id()] {

@@ -22,6 +22,10 @@ class MemberService {
 
  private:
   Result<pb::ReadSnapshot::Reply> read_snapshot(uint64_t offset) const;
+  template <typename Method>
+  pb::Command make_command(const auth::Identity& administrator,
+                           const Method::Request& request) const;
+  void abandon_members(const auth::Identity& administrator, std::set<std::string> names);
   void vouch_for_disk(const auth::Identity& administrator);
   Task<> forward_vouch(rpc::Call call, std::string member);
   Task<> skip_lost_numbers(auth::Identity administrator, pb::RequestId request_id);

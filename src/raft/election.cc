@@ -70,15 +70,33 @@ void Node::handle_vote_request(const Message& message, TimePoint now) {
   send(std::move(grant));
 }
 
+void Node::abandon_members(std::set<std::string> lost_members, std::vector<std::string> commands,
+                           TimePoint now) {
+  if (!leader_.empty() || lost_members.contains(options_.name)) return;
+  if (recovery_) vouch_for_disk(commands.front());
+  abandonment_ = {std::move(lost_members), std::move(commands),
+                  now + kMaxElectionTimeoutFactor * options_.election_timeout};
+}
+
+// With fewer, a survivor could have applied an entry that the new leader lacks.
+bool Node::has_votes_of_survivors(const std::set<std::string>& names, TimePoint now) const {
+  return abandonment_ && now < abandonment_->expiry &&
+         std::ranges::all_of(log_.get_configuration().members(), [&](const pb::RaftMember& member) {
+           return !member.is_voter() || names.contains(member.name()) ||
+                  abandonment_->lost_members.contains(member.name());
+         });
+}
+
 void Node::count_vote(const std::string& name, bool is_pre_vote, TimePoint now) {
   std::set<std::string>& names = is_pre_vote ? pre_voters_ : voters_;
   if (names.empty()) return;
   names.insert(name);
-  if (!get_majority_value(log_.get_configuration(),
-                          [&](const std::string& voter) { return names.contains(voter); })) {
-    return;
-  }
-  is_pre_vote ? request_votes(/*is_pre_vote=*/false, now) : become_leader(now);
+  const bool has_majority = get_majority_value(
+      log_.get_configuration(), [&](const std::string& voter) { return names.contains(voter); });
+  if (!has_majority && !has_votes_of_survivors(names, now)) return;
+  if (is_pre_vote) return request_votes(/*is_pre_vote=*/false, now);
+  if (has_majority) abandonment_.reset();
+  become_leader(now);
 }
 
 }  // namespace cellfs::raft

@@ -1,4 +1,6 @@
 // Proposals, commitment and member changes.
+#include <ranges>
+
 #include "raft/node.h"
 
 namespace cellfs::raft {
@@ -27,11 +29,23 @@ void Node::become_leader(TimePoint now) {
   leader_ = options_.name;
   failed_election_count_ = 0;
   replicator_.emplace(options_, log_, now);
+  if (abandonment_) remove_lost_members(now);
   vouch_commands_.insert(hard_state_.vouch_command());
   for (const std::string& command : vouch_commands_) {
     if (!command.empty()) std::ignore = propose(command);
   }
   append_entry({});  // Entries of earlier terms commit only with one of this term.
+}
+
+// The first command shares the entry, so that no log has the new member set without it.
+void Node::remove_lost_members(TimePoint now) {
+  const Abandonment abandonment = *std::exchange(abandonment_, {});
+  Configuration configuration = log_.get_configuration();
+  for (const std::string& name : abandonment.lost_members)
+    configuration = copy_without_member(configuration, name);
+  append_configuration(std::move(configuration), abandonment.commands.front(), now);
+  for (const std::string& command : abandonment.commands | std::views::drop(1))
+    std::ignore = propose(command);
 }
 
 void Node::tick_leader(TimePoint now) {

@@ -200,6 +200,7 @@ void Node::handle_append(Message message, TimePoint now) {
   Message::Append& append = *message.mutable_append();
   become_follower();
   leader_ = message.from();
+  abandonment_.reset();
   leader_round_ = std::max(leader_round_, append.round());
   append_time_ = now;
   failed_election_count_ = 0;

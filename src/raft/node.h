@@ -62,6 +62,11 @@ class Node {
   // The node's vote may then elect a leader that lacks committed entries. No later proposal
   // commits before `command`, or that of another vouch. It may commit more than once.
   void vouch_for_disk(std::string command = {});
+  // For a short time, the votes of all other members elect the node without a majority. It then
+  // removes `lost_members`, and commits `commands` first. Committed entries can be lost, and the lost
+  // members must never run again. Does nothing while the node knows a leader.
+  void abandon_members(std::set<std::string> lost_members, std::vector<std::string> commands,
+                       TimePoint now);
   // A client has seen the entry at `position` committed. A recovering node does not trust unproven
   // disks that all lack it.
   void set_known_commit(Position position);
@@ -79,6 +84,12 @@ class Node {
  private:
   using Message = pb::RaftMessage;
 
+  struct Abandonment {
+    std::set<std::string> lost_members;
+    std::vector<std::string> commands;
+    TimePoint expiry;
+  };
+
   // node.cc
   void send(Message message);
   void enter_term(uint64_t term);
@@ -95,10 +106,12 @@ class Node {
   bool may_campaign() const;
   void request_votes(bool is_pre_vote, TimePoint now);
   void handle_vote_request(const Message& message, TimePoint now);
+  bool has_votes_of_survivors(const std::set<std::string>& names, TimePoint now) const;
   void count_vote(const std::string& name, bool is_pre_vote, TimePoint now);
 
   // leader.cc
   void become_leader(TimePoint now);
+  void remove_lost_members(TimePoint now);
   void tick_leader(TimePoint now);
   void advance_commit_index(TimePoint now);
   bool has_committed_in_term() const;
@@ -126,6 +139,7 @@ class Node {
   std::set<std::string> pre_voters_;  // Empty unless it is asking for pre-votes.
   std::set<std::string> voters_;
   std::set<std::string> vouch_commands_;  // Of the votes in this term.
+  std::optional<Abandonment> abandonment_;
 
   Output output_;
   bool needs_write_ = false;

@@ -17,10 +17,10 @@ SECTIONS = {
 DEFAULT_NODES = ("location-0", "file-0", "backup-0")
 
 
-def initialize_cell(directory, nodes=DEFAULT_NODES, host=None):
+def initialize_cell(directory, nodes=DEFAULT_NODES, host=None, settings=""):
     """Writes the cell's files into `directory`. `host` defaults to a random loopback address."""
     host = host or "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-    inventory = 'name = "example.edu"\n' + "".join(f"""
+    inventory = f'name = "example.edu"\n{settings}\n' + "".join(f"""
         [[nodes]]
         name = "{node}"
         host = "{host}"

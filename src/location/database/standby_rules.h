@@ -47,12 +47,12 @@ inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& ca
       is_in_sync != proposal.expects_in_sync()) {
     return false;
   }
-  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE)
-    return is_in_sync && (caller == entry.server() || caller == entry.standby().server());
   if (proposal.change() == pb::STANDBY_CHANGE_SWITCH) {
     return caller == entry.server() && !entry.next_standby_server().empty() &&
            entry.next_standby_server() == proposal.next_standby_server();
   }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE)
+    return is_in_sync && (caller == entry.server() || caller == entry.standby().server());
   // A primary that can return would serve alone, without a comparison with its standby.
   if (is_primary_lost && caller == entry.standby().server())
     return proposal.change() == pb::STANDBY_CHANGE_EVICT;

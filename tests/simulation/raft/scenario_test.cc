@@ -284,6 +284,45 @@ TEST_F(Scenario, VouchCommandSurvivesARestartAndPrecedesEveryProposal) {
   EXPECT_EQ(get_log("c").get_entry(next_index).command(), "");
 }
 
+TEST_F(Scenario, MinorityThatAbandonsTheOthersKeepsItsLongestLog) {
+  partition("abd");
+  const Position position = propose("a");
+  for (const char* name : {"a", "b", "c"}) group_.crash(name);
+  restart("e", DiskState::kUnproven);
+  partition("de");
+  start_all_timers();
+  const auto abandon_members = [&](const std::string& name) {
+    group_.run_for(1s);
+    get_node(name).abandon_members({"a", "b", "c"}, {"first", "second"}, group_.get_time());
+  };
+  abandon_members("e");
+  group_.run_for(10s);
+  EXPECT_EQ(group_.find_leader(), "");
+
+  abandon_members("d");
+  ASSERT_TRUE(group_.run_until([&] { return group_.get_committed_index() > position.index + 1; }));
+  EXPECT_EQ(get_log("e").get_configuration().members_size(), 2);
+  EXPECT_EQ(get_log("e").get_entry(position.index + 1).command(), "first");
+  EXPECT_EQ(get_log("e").get_entry(position.index + 2).command(), "second");
+}
+
+TEST_F(Scenario, AbandonmentNeedsEverySurvivorAndExpires) {
+  for (const char* name : {"a", "b", "c"}) group_.crash(name);
+  start_all_timers();
+  group_.run_for(1s);
+  for (const char* name : {"d", "e"})
+    get_node(name).abandon_members({"a", "b"}, {"command"}, group_.get_time());
+  group_.run_for(10s);
+  EXPECT_EQ(group_.find_leader(), "");
+
+  group_.crash("e");
+  get_node("d").abandon_members({"a", "b", "c"}, {"command"}, group_.get_time());
+  group_.run_for(10s);
+  group_.start("e");
+  group_.run_for(10s);
+  EXPECT_EQ(group_.find_leader(), "");
+}
+
 TEST_F(Scenario, PowerCutThatEmptiesAMinorityNeedsNoOperator) {
   const Position position = propose("a");
   for (const char* name : {"a", "b"}) restart(name, DiskState::kStale);
