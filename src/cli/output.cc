@@ -35,17 +35,25 @@ bool is_table(const Json& value) {
   return value.is_array() && !value.empty() && value.front().is_object();
 }
 
-void print_objects(const Json& objects) {
-  Row header;
-  std::vector<Row> rows(objects.size());
-  for (const auto& [key, first_value] : objects.front().items()) {
-    header.push_back(boost::to_upper_copy(key));
-    for (size_t index = 0; index < rows.size(); ++index) {
-      rows[index].push_back(format_value(key, objects[index].value(key, Json())));
+// Raises `widths` to those of the cells.
+void print_lines(std::vector<Row> lines, std::vector<size_t>& widths) {
+  for (Row& line : lines) {
+    widths.resize(std::max(widths.size(), line.size()));
+    for (size_t column = 0; column < line.size(); ++column) {
+      line[column] = escape_text(line[column]);
+      widths[column] = std::max(widths[column], line[column].size());
     }
   }
-  print_table(header, rows);
+  for (const Row& line : lines) {
+    std::string text;
+    for (size_t column = 0; column < line.size(); ++column) {
+      text += fmt::format("{:{}}", line[column], widths[column] + 2);
+    }
+    fmt::print("{}\n", boost::trim_right_copy(text));
+  }
 }
+
+void print_objects(const Json& objects) { ArrayPrinter(false).print_objects(objects); }
 
 }  // namespace
 
@@ -71,20 +79,30 @@ void print_table(const Row& header, const std::vector<Row>& rows) {
   std::vector<Row> lines = rows;
   if (!header.empty()) lines.insert(lines.begin(), header);
   std::vector<size_t> widths;
-  for (Row& line : lines) {
-    widths.resize(std::max(widths.size(), line.size()));
-    for (size_t column = 0; column < line.size(); ++column) {
-      line[column] = escape_text(line[column]);
-      widths[column] = std::max(widths[column], line[column].size());
+  print_lines(std::move(lines), widths);
+}
+
+void ArrayPrinter::print_objects(const Json& objects) {
+  if (objects.empty()) return;
+  const bool is_first = !std::exchange(has_printed_, true);
+  if (prints_json_) {
+    const std::string text = format_json(objects);
+    const std::string_view elements = std::string_view(text).substr(1, text.rfind("\n]") - 1);
+    return fmt::print("{}{}", is_first ? '[' : ',', elements);
+  }
+  std::vector<Row> lines(1 + objects.size());
+  for (const auto& [key, first_value] : objects.front().items()) {
+    lines.front().push_back(boost::to_upper_copy(key));
+    for (size_t index = 0; index < objects.size(); ++index) {
+      lines[1 + index].push_back(format_value(key, objects[index].value(key, Json())));
     }
   }
-  for (const Row& line : lines) {
-    std::string text;
-    for (size_t column = 0; column < line.size(); ++column) {
-      text += fmt::format("{:{}}", line[column], widths[column] + 2);
-    }
-    fmt::print("{}\n", boost::trim_right_copy(text));
-  }
+  if (!is_first) lines.erase(lines.begin());
+  print_lines(std::move(lines), widths_);
+}
+
+void ArrayPrinter::finish_array() const {
+  if (prints_json_) fmt::print("{}]\n", has_printed_ ? '\n' : '[');
 }
 
 void print_result(const Json& value, bool prints_json) {

@@ -27,6 +27,21 @@ void print_table(const Row& header, const std::vector<Row>& rows);
 // for each key. For people, keys that contain "bytes" are shown with a unit.
 void print_result(const Json& value, bool prints_json);
 
+// Prints an array of objects as print_result does, but in parts. Later parts can widen a column.
+class ArrayPrinter {
+ public:
+  explicit ArrayPrinter(bool prints_json) : prints_json_(prints_json) {}
+
+  void print_objects(const Json& objects);
+  // Without this call, the JSON is invalid, so no script takes a part for the whole.
+  void finish_array() const;
+
+ private:
+  bool prints_json_;
+  bool has_printed_ = false;
+  std::vector<size_t> widths_;
+};
+
 // A progress bar on standard error, shown only on a terminal and erased on destruction.
 class ProgressBar {
  public:

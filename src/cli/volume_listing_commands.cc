@@ -15,6 +15,7 @@ namespace {
 using client::Consistency;
 
 constexpr Duration kFileServerTimeout = 2s;
+constexpr size_t kPrintedEntryCount = 4000;  // At once. It bounds the memory of `volume list`.
 
 const char* get_state_name(const Result<pb::LocalVolume>& volume) {
   if (!volume) {
@@ -118,24 +119,48 @@ class ShowVolume : public CellCommand {
   std::string name_;
 };
 
-// Adds columns to `rows`, which describe `entries`. Those of an unreachable server stay empty, and
-// the error is then kOutcomeUnknown.
+// The reader of the output may pause between two pages for any time.
+TimePoint get_page_deadline(const Context& context) {
+  return context.get_deadline(Clock::now() - context.start_time + 5min);
+}
+
+Task<Result<pb::ListVolumes::Reply>> read_volumes(Context& context,
+                                                  pb::ListVolumes::Request& request) {
+  return read_with_fallback([&](Consistency consistency) {
+    if (consistency == Consistency::kAnyMember) request.set_requires_linearizable(false);
+    return context.location.read<pb::ListVolumes>(request, get_page_deadline(context));
+  });
+}
+
+// Adds columns to rows that describe entries. Those of an unreachable server stay empty.
 class UsageColumns {
  public:
   explicit UsageColumns(Context& context)
       : context_(context),
         tool_("list", context.location, context.credentials,
-              Clock::now() + context.options.timeout.value_or(3 * kListingTimeout)) {}
+              context.options.timeout ? context.get_deadline() : TimePoint::max()) {}
 
-  Task<Result<>> add_columns(const std::vector<pb::VolumeEntry>& entries, Json& rows) {
-    CO_TRY(co_await tool_.load_servers());
-    const Result<> result =
-        co_await visit_file_servers(tool_, "", std::bind_front(&UsageColumns::read_server, this));
+  Task<Result<>> load_servers() { return tool_.load_servers(); }
+
+  Task<> add_columns(const std::vector<pb::VolumeEntry>& entries, Json& rows) {
+    std::map<std::string, std::vector<uint64_t>> ids_by_server;
+    for (const pb::VolumeEntry& entry : entries) {
+      ids_by_server[entry.server()].push_back(entry.id());
+      for (const pb::ReplicaEntry& replica : entry.replicas())
+        ids_by_server[replica.server()].push_back(entry.id());
+    }
+    volumes_.clear();
+    use_times_ns_.clear();
+    std::vector<Task<>> tasks;
+    for (auto& [server, ids] : ids_by_server) {
+      if (!errors_.contains(server)) tasks.push_back(read_server(server, std::move(ids)));
+    }
+    co_await wait_for_all(std::move(tasks));
     std::vector<int32_t> owners;
     owners.reserve(entries.size());
     for (const pb::VolumeEntry& entry : entries) owners.push_back(entry.settings().owner());
     const auto names = co_await client::get_principal_names(context_.location, owners,
-                                                            context_.get_deadline(5min));
+                                                            get_page_deadline(context_));
     for (size_t index = 0; index < entries.size(); ++index) {
       const pb::VolumeEntry& entry = entries[index];
       const auto local = volumes_.find({entry.id(), entry.server()});
@@ -150,26 +175,40 @@ class UsageColumns {
            {"last_use",
             is_known && use_time_ns != 0 ? Json(format_wall_time(use_time_ns)) : Json()}});
     }
-    co_return result;
+  }
+
+  // kOutcomeUnknown if some servers were unreachable.
+  Task<Result<>> report_failures() {
+    return visit_file_servers(tool_, "", std::bind_front(&UsageColumns::get_outcome, this));
   }
 
  private:
-  Task<Result<>> read_server(std::string server) {
-    CO_TRY_ASSIGN(auto volumes, co_await tool_.list_volumes(server, {}));
-    for (pb::LocalVolume& volume : volumes) {
+  Task<Result<>> get_outcome(std::string server) const {
+    if (errors_.contains(server)) co_return std::unexpected(errors_.at(server));
+    co_return {};
+  }
+
+  Task<> read_server(std::string server, std::vector<uint64_t> ids) {
+    auto volumes = co_await tool_.list_volumes(
+        server, std::move(ids), context_.options.timeout.value_or(3 * kListingTimeout));
+    if (!volumes) {
+      errors_.emplace(server, volumes.error());
+      co_return;
+    }
+    for (pb::LocalVolume& volume : *volumes) {
       int64_t& use_time_ns = use_times_ns_[volume.id()];
       use_time_ns = std::max(use_time_ns, volume.last_use_time_ns());
       if (volume.is_replica() || volume.state() == pb::VOLUME_STATE_OFFLINE) continue;
       volume.clear_snapshots();
       volumes_[{volume.id(), server}] = volume;
     }
-    co_return {};
   }
 
   Context& context_;
   maintenance::Tool tool_;
   std::map<std::pair<uint64_t, std::string>, pb::LocalVolume> volumes_;  // By ID and server.
   std::map<uint64_t, int64_t> use_times_ns_;                             // Of any copy.
+  std::map<std::string, Error> errors_;  // By server. Those are not asked again.
 };
 
 class ListVolumes : public CellCommand {
@@ -184,10 +223,28 @@ class ListVolumes : public CellCommand {
     pb::ListVolumes::Request request;
     request.set_server(server_);
     request.set_selects_removed(selects_removed_);
-    CO_TRY_ASSIGN(const auto entries, co_await read_with_fallback([&](Consistency consistency) {
-                    request.set_requires_linearizable(consistency == Consistency::kLinearizable);
-                    return context.location.list_volumes(request, context.get_deadline(5min));
-                  }));
+    request.set_requires_linearizable(true);
+    std::optional<UsageColumns> usage;
+    if (shows_usage_) CO_TRY(co_await usage.emplace(context).load_servers());
+    ArrayPrinter printer(context.options.prints_json);
+    for (bool is_complete = false; !is_complete;) {
+      std::vector<pb::VolumeEntry> entries;
+      while (!is_complete && entries.size() < kPrintedEntryCount) {
+        CO_TRY_ASSIGN(auto page, co_await read_volumes(context, request));
+        std::ranges::move(*page.mutable_volumes(), std::back_inserter(entries));
+        request.set_after_id(page.last_scanned_id());
+        is_complete = page.is_complete();
+      }
+      Json rows = describe_entries(entries);
+      if (usage) co_await usage->add_columns(entries, rows);
+      printer.print_objects(rows);
+    }
+    printer.finish_array();
+    if (usage) co_return co_await usage->report_failures();
+    co_return {};
+  }
+
+  Json describe_entries(const std::vector<pb::VolumeEntry>& entries) const {
     Json result = Json::array();
     for (const pb::VolumeEntry& entry : entries) {
       Json& row = result.emplace_back(describe_entry(entry));
@@ -198,10 +255,7 @@ class ListVolumes : public CellCommand {
         row["standby_state"] = entry.standby().is_in_sync() ? "in_sync" : "out_of_sync";
       if (selects_removed_) row["retained_until"] = format_wall_time(entry.purge_time_ns());
     }
-    Result<> outcome;
-    if (shows_usage_) outcome = co_await UsageColumns(context).add_columns(entries, result);
-    print_result(result, context.options.prints_json);
-    co_return outcome;
+    return result;
   }
 
   std::string server_;

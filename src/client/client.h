@@ -88,13 +88,17 @@ class Client {
   Task<Result<Status>> get_status(View view, InodeId inode, CallOptions options = {});
   Task<Result<LookupResult>> lookup_name(View view, InodeId directory, std::string name,
                                          CallOptions options = {});
-  Task<Result<Listing>> list_directory(View view, InodeId directory, CallOptions options = {});
+  Task<Result<Listing>> list_directory(View view, InodeId directory, CallOptions options = {},
+                                       ListingPart part = {});
   // Atomic. `length` is at most kMaxIoBytes.
   Task<Result<ReadResult>> read_file(View view, InodeId inode, uint64_t offset, size_t length,
                                      CallOptions options = {});
 
   // Caches the statuses in few calls. Failures are ignored.
   Task<> prefetch_statuses(View view, std::vector<InodeId> inodes);
+
+  // Caches the parts of a listing that the caller has joined, if they are still the directory.
+  void store_listing(const Listing& listing);
 
   // What the cache holds now, without waiting.
   std::optional<Status> find_status(const View& view, InodeId inode);

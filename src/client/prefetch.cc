@@ -55,8 +55,9 @@ Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKe
 
 Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
                        size_t max_entries) {
-  std::ignore = co_await fetch_listing(client, volume, volume.view, directory, max_entries,
-                                       client.make_background_options(kPrefetchTimeout));
+  std::ignore =
+      co_await fetch_listing(client, volume, volume.view, directory, {.max_count = max_entries},
+                             client.make_background_options(kPrefetchTimeout));
 }
 
 // One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
@@ -68,6 +69,7 @@ void start_listing_prefetch(ClientState& client, VolumeState& volume, CachedInod
   if (!std::exchange(directory.needs_new_listing, false) && !is_at_threshold) return;
   const InodeId id{directory.attributes.inode()};
   const size_t max_entries = std::max(kMaxPrefetchedEntries, miss_count * kEntriesPerLookupMiss);
+  if (max_entries * sizeof(DirectoryEntry) > client.options.cache_bytes) return;
   client.spawn_background(
       run_prefetch(volume, {{id, 0}}, fetch_directory(client, volume, id, max_entries)));
 }

@@ -323,16 +323,17 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
 }
 
 Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
-                                    InodeId directory, size_t max_entries, CallOptions options) {
+                                    InodeId directory, ListingPart part, CallOptions options) {
   const auto entries = std::make_shared<std::vector<DirectoryEntry>>();
   Listing listing{.entries = entries};
   pb::ListDirectory::Request request;
   request.set_directory(std::to_underlying(directory));
-  while (entries->size() < max_entries) {
-    request.set_after_name(entries->empty() ? "" : entries->back().name);
-    request.set_max_entries(std::min(kEntriesPerCall, max_entries - entries->size()));
-    request.set_includes_status(client.options.prefetches &&
-                                entries->size() < kMaxEntriesWithStatus);
+  const size_t status_count =
+      kMaxEntriesWithStatus - std::min(kMaxEntriesWithStatus, part.skipped_count);
+  while (true) {
+    request.set_after_name(entries->empty() ? part.after_name : entries->back().name);
+    request.set_max_entries(std::min(kEntriesPerCall, part.max_count - entries->size()));
+    request.set_includes_status(client.options.prefetches && entries->size() < status_count);
     pb::ListDirectory::Reply reply;
     CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::ListDirectory>(
                                                client, volume, view, request, reply, options));
@@ -350,15 +351,24 @@ Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, Vi
       if (entry.has_status()) store_status(client, volume, origin, entry.status());
       entries->push_back({std::move(*entry.mutable_name()), InodeId{entry.inode()}, entry.type()});
     }
-    if (!reply.is_complete()) continue;
-    if (origin.is_cacheable && listing.is_atomic) {
+    listing.is_complete = reply.is_complete();
+    if (!listing.is_complete && entries->size() < part.max_count) continue;
+    if (origin.is_cacheable && listing.is_atomic && listing.is_complete &&
+        part.after_name.empty()) {
       client.cache.store_entries(volume.cache, attributes,
                                  [&](CachedEntries& cached) { cached.set_listing(entries); });
     }
     listing.directory.cache_expiry = compute_cache_expiry(volume, origin, attributes);
     co_return listing;
   }
-  co_return make_error(ErrorCode::kTooLarge, "the directory has over {} entries", max_entries);
+}
+
+void Client::store_listing(const Listing& listing) {
+  VolumeState* volume = find_volume(*state_, listing.directory.view);
+  if (volume == nullptr || !serves_view(*volume, listing.directory.view) || !listing.is_atomic)
+    return;
+  state_->cache.store_entries(volume->cache, listing.directory.attributes,
+                              [&](CachedEntries& cached) { cached.set_listing(listing.entries); });
 }
 
 Task<> Client::prefetch_statuses(View view, std::vector<InodeId> inodes) {
@@ -453,12 +463,16 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
   co_return result;
 }
 
-Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options) {
+Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options,
+                                             ListingPart part) {
   if (can_defer_release_check(*state_, view, options)) {
-    co_return co_await read_before_release_check(
-        *state_, view, options, std::bind_front(&Client::list_directory, this, view, directory));
+    co_return co_await read_before_release_check(*state_, view, options, [&](CallOptions changed) {
+      return list_directory(view, directory, changed, part);
+    });
   }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
+  if (!part.after_name.empty())
+    co_return co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options);
   if (state_->has_cache() && volume->cache.is_immutable)
     co_await confirm_rights(*state_, *volume, directory, options);
   auto cached = find_cached_listing(*state_, *volume, view, directory);
@@ -474,7 +488,7 @@ Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallO
     cached = find_cached_listing(*state_, *volume, view, directory);
     if (cached) co_return *std::move(cached);
   }
-  co_return co_await fetch_listing(*state_, *volume, view, directory, SIZE_MAX, options);
+  co_return co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options);
 }
 
 Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t offset, size_t length,

@@ -45,8 +45,8 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
                      const pb::FileStatus& status, uint64_t offset, std::string_view data,
                      const SharedBuffer& buffer = nullptr);
 
-// Lists `directory` on the server, and caches the listing. kTooLarge after `max_entries`.
+// Lists `directory` on the server, and caches the listing if it is whole.
 Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
-                                    InodeId directory, size_t max_entries, CallOptions options);
+                                    InodeId directory, ListingPart part, CallOptions options);
 
 }  // namespace cellfs::client

@@ -69,6 +69,13 @@ struct Listing {
   // False if the directory changed between the calls that listed it. As with readdir, the listing
   // then has every entry that existed throughout, and `directory` is from the first call.
   bool is_atomic = true;
+  bool is_complete = true;  // No entry follows these.
+};
+
+struct ListingPart {
+  std::string after_name = {};
+  size_t skipped_count = 0;  // The entries up to `after_name`. Only early ones come with statuses.
+  size_t max_count = SIZE_MAX;  // A listing from the cache is whole, and can exceed it.
 };
 
 struct ReadResult {

@@ -48,13 +48,14 @@ Result<rpc::Channel*> Tool::find_channel(const std::string& server) {
 }
 
 Task<Result<std::vector<pb::LocalVolume>>> Tool::list_volumes(std::string server,
-                                                              std::vector<uint64_t> ids) {
+                                                              std::vector<uint64_t> ids,
+                                                              Duration call_timeout) {
   pb::ListLocalVolumes::Request request;
   request.mutable_volume_ids()->Assign(ids.begin(), ids.end());
   request.set_includes_snapshots(true);
   std::vector<pb::LocalVolume> volumes;
   while (true) {
-    CO_TRY_ASSIGN(auto reply, co_await call<pb::ListLocalVolumes>(server, request));
+    CO_TRY_ASSIGN(auto reply, co_await call<pb::ListLocalVolumes>(server, request, call_timeout));
     std::ranges::move(*reply.mutable_volumes(), std::back_inserter(volumes));
     if (reply.is_complete() || volumes.empty()) co_return volumes;
     request.set_after_id(volumes.back().id());

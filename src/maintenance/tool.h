@@ -32,7 +32,8 @@ class Tool {
 
   // The volumes and read-only copies that `server` has. `ids` may be empty for all.
   Task<Result<std::vector<pb::LocalVolume>>> list_volumes(std::string server,
-                                                          std::vector<uint64_t> ids);
+                                                          std::vector<uint64_t> ids,
+                                                          Duration call_timeout = 2min);
 
   // The last two parameters are those of pb::StartJob.
   Task<Result<>> release_volume(VolumeId id, uint64_t expected_release = 0,
