@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/acl_operations.h"
-#include "cli/acl_tree.h"
+#include "cli/acl_passage.h"
 #include "cli/output.h"
 #include "location_client/identity_calls.h"
 #include "tree_copy/transfer.h"

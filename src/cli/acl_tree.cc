@@ -139,41 +139,4 @@ Result<> AclTree::record_failure(const Directory& directory, Error error) {
   return {};
 }
 
-Task<Result<AclChanges>> plan_passage(FileContext& context, Directory directory,
-                                      PrincipalId principal) {
-  AclChanges changes;
-  const client::View view = directory.address.view;
-  for (bool is_ancestor = false;; is_ancestor = true) {
-    CO_TRY_ASSIGN(const client::Status status, co_await context.client.get_status(
-                                                   view, directory.address.inode, context.options));
-    if (auth::is_private_directory(status.attributes)) {
-      co_return make_error(ErrorCode::kConflict,
-                           "{} has mode {:04o}, which admits only its owner: change it to 0711",
-                           directory.path.native(), status.attributes.mode());
-    }
-    if (is_ancestor) {
-      CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, directory));
-      const auth::AclEntries entries = auth::get_acl_entries(acl);
-      if ((auth::get_granted_rights(entries, principal) & auth::kTraverseRight) == 0) {
-        auth::AclEntry passage{principal, auth::kTraverseRight};
-        for (const auth::AclEntry& entry : entries) {
-          // Without l, the entry's other rights stay without effect.
-          if (entry.principal == principal && !entry.is_negative) passage.rights |= entry.rights;
-        }
-        changes.emplace_back(directory, auth::make_acl({passage}));
-      }
-    }
-    if (status.get_inode() == kRootInode) co_return changes;
-    directory = {{view, InodeId{status.attributes.parent()}}, directory.path / ".."};
-  }
-}
-
-Task<Result<>> open_passage(FileContext& context, const AclChanges& changes) {
-  for (const auto& [directory, acl] : changes) {
-    Result<> result = co_await write_acl(context, directory, acl);
-    if (!result) co_return client::mark_partly_done(std::move(result).error(), 1);
-  }
-  co_return {};
-}
-
 }  // namespace cellfs::cli

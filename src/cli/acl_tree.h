@@ -1,4 +1,4 @@
-// Reading and changing the ACLs of a directory, of its tree, and of the path to it.
+// Reading and changing the ACLs of a directory and of its tree.
 #pragma once
 
 #include <map>
@@ -51,13 +51,5 @@ class AclTree {
   std::vector<Directory> changed_;
   std::map<Path, Error> denials_;
 };
-
-// The ancestors of `directory` in its volume that may not let `principal` pass, each with the
-// change that would. Fails if one is private, which no ACL overrides.
-using AclChanges = std::vector<std::pair<Directory, pb::Acl>>;
-Task<Result<AclChanges>> plan_passage(FileContext& context, Directory directory,
-                                      PrincipalId principal);
-// For the last step of a command, so a failure is kOutcomeUnknown, meaning partly done.
-Task<Result<>> open_passage(FileContext& context, const AclChanges& changes);
 
 }  // namespace cellfs::cli

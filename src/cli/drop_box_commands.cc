@@ -1,10 +1,9 @@
 // cellfs drop-box: a directory for each member of a group, which no other member can see.
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "auth/acl_operations.h"
 #include "base/repeated_field.h"
-#include "cli/acl_tree.h"
+#include "cli/acl_passage.h"
 #include "location_client/identity_calls.h"
 #include "tree_copy/transfer.h"
 
@@ -16,25 +15,6 @@ namespace {
 constexpr auth::Rights kSubmitRights =
     auth::kAllRights & ~auth::kReadRight & ~auth::kAdministerRight;
 constexpr auth::Rights kReadOnlyRights = auth::kReadRight | auth::kLookupRight;
-
-// By name. Includes the members of nested groups.
-Task<Result<std::map<std::string, PrincipalId>>> list_users(Context& context, int32_t group) {
-  std::map<std::string, PrincipalId> users;
-  std::set visited = {group};
-  for (std::vector pending = {group}; !pending.empty();) {
-    CO_TRY_ASSIGN(const auto members,
-                  co_await client::list_principals(context.location, pending.back(),
-                                                   client::Consistency::kLinearizable,
-                                                   context.get_deadline()));
-    pending.pop_back();
-    for (const pb::Principal& member : members) {
-      if (member.is_removed() || !visited.insert(member.id()).second) continue;
-      member.id() < 0 ? pending.push_back(member.id())
-                      : void(users.emplace(member.name(), PrincipalId{member.id()}));
-    }
-  }
-  co_return users;
-}
 
 // An existing directory will do.
 Task<Result<Directory>> create_directory(FileContext& context, client::EntryAddress entry,

@@ -1,13 +1,13 @@
 """Sharing a directory reveals nothing else, and submissions to a drop box do not mix."""
 
-import contextlib
+import errno
+import itertools
 import json
 import os
 
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import check_known_issue
 from support.mount import run_program
 
 
@@ -179,33 +179,69 @@ def test_drop_box_opens_despite_a_directory_that_denies_the_staff(project, semin
     assert project.can_write("/submit/ben", "ben")
 
 
-@pytest.mark.known_issue("a file follows the ACL of the directory that has its original name")
-def test_hard_link_does_not_change_a_submission_after_the_closing(project, seminar, start_mount):
+def test_no_file_has_names_inside_and_outside_a_drop_box(project, seminar, start_mount):
+    """The name outside would let its owner change the submission after the closing."""
     for path in ":/sheet1", ":/sheet2":
         project.run("drop-box", "open", path, seminar)
     root = project.mount(start_mount, "ben")
-    original = root / "sheet2/ben/answer"
-    original.write_text("on time")
-    os.link(original, root / "sheet1/ben/answer")
+    directories = [root / path for path in ("sheet1/ben", "sheet2/ben", "seminar")]
+    for directory in directories:
+        (directory / "inner").mkdir()
+        (directory / "answer").write_text("on time")
+        os.link(directory / "answer", directory / "inner/link")
+        (directory / "inner/nested").mkdir()
+        os.rename(directory / "inner/nested", directory / "nested")
+    for source, target in itertools.permutations(directories, 2):
+        for call, name in ((os.link, "answer"), (os.rename, "answer"), (os.rename, "inner/link"),
+                           (os.rename, "inner")):
+            with pytest.raises(OSError) as failure:
+                call(source / name, target / "new")
+            assert failure.value.errno == errno.EXDEV
+    (root / "seminar/single").write_text("on time")
+    os.rename(root / "seminar/single", root / "sheet1/ben/single")
+    run_program("mv", root / "seminar/answer", root / "sheet1/ben/moved")
     project.set_rights("/sheet1", seminar, "none")
-    with contextlib.suppress(PermissionError):
-        original.write_text("late")
-    submission = project.run("file", "get", ":/sheet1/ben/answer", "-").stdout
-    with check_known_issue():
-        assert submission == b"on time"
+    (root / "seminar/inner/link").write_text("late")
+    assert project.run("file", "get", ":/sheet1/ben/moved", "-").stdout == b"on time"
 
 
-@pytest.mark.known_issue("the right t leads to every subdirectory whose ACL admits the caller")
-def test_sharing_does_not_reopen_a_directory_that_an_ancestor_closed(project):
-    project.set_rights("/", "ben", "read")
-    for path in "/diary/entry", "/paper/draft":
+@pytest.mark.parametrize("closed_path", ["/diary", "/work", "/work/diary"])
+@pytest.mark.parametrize("holder", ["ben", "group", "system:authuser"])
+def test_sharing_does_not_reopen_a_directory_that_an_ancestor_closed(project, seminar, closed_path,
+                                                                     holder):
+    holder = seminar if holder == "group" else holder
+    project.set_rights("/", seminar, "none", "--recursive")
+    for path in f"{closed_path}/entry", "/work/paper/draft":
         project.write_file(path)
-    project.set_rights("/", "ben", "none")
-    assert not project.can_read("/diary/entry", "ben")
-    project.set_rights("/paper", "ben", "read", "--parents", status=None)
-    is_readable = project.can_read("/diary/entry", "ben")
-    with check_known_issue():
-        assert not is_readable
+    project.set_rights(closed_path, holder, "read")
+    acl = project.get_acl("/")
+    result = project.set_rights("/work/paper", "ben", "read", "--parents", status=1)
+    assert f"{closed_path}".encode() in result.stderr and project.get_acl("/") == acl
+    assert not project.can_read(f"{closed_path}/entry", "ben")
+
+    project.set_rights(closed_path, holder, "none")
+    project.set_rights("/work/paper", "ben", "read", "--parents")
+    assert project.can_read("/work/paper/draft", "ben")
+
+
+def test_new_drop_box_does_not_reopen_one_that_an_ancestor_closed(project, seminar):
+    project.run("drop-box", "open", ":/submit/sheet1", seminar)
+    project.set_rights("/submit", seminar, "none")
+    project.run("drop-box", "open", ":/submit/sheet2", seminar, status=1)
+    assert not project.can_write("/submit/sheet1/ben", "ben")
+
+
+def test_sharing_ignores_entries_that_gain_no_effect(project, seminar):
+    for path in "/reached/file", "/others/file", "/paper/draft":
+        project.write_file(path)
+    project.set_rights("/reached", "ben", "read")  # He passes the root as a member of the group.
+    project.set_rights("/others", "cleo", "read")
+    project.set_rights("/paper", "ben", "read", "--parents")
+    project.set_rights("/reached", "ben", "none")
+    project.set_rights("/others", "cleo", "none")
+    project.set_rights("/", seminar, "none")
+    project.set_rights("/paper", "cleo", "read", "--parents")  # She is not in that group.
+    assert project.can_read("/paper/draft", "cleo")
 
 
 def test_directory_that_moves_below_an_unlistable_one_is_found_by_its_path(project, start_mount):

@@ -47,10 +47,12 @@ Result<Name> find_removable_name(MutationContext& context, uint64_t directory,
   return name;
 }
 
-Result<> require_transfer(MutationContext& context, InodeId inode, InodeId directory) {
+Result<> require_transfer(MutationContext& context, InodeId inode, InodeId directory,
+                          bool adds_name = false) {
   TRY_ASSIGN(const volume::InodePtr moved, context.transaction.get_inode(inode));
   TRY_ASSIGN(const volume::InodePtr target, authorize_insertion(context, directory));
-  return context.access.require_transfer(*moved, *target);
+  TRY(context.access.require_transfer(*moved, *target));
+  return check_drop_box_boundary(context, *moved, directory, adds_name);
 }
 
 // Returns false if a client may have the file open.
@@ -383,7 +385,8 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
                       pb::LinkFile::Reply& reply) {
   const InodeId file{request.inode()};
   TRY_ASSIGN(const Name name, find_new_name(context, request.directory(), request.name()));
-  if (!request.publishes_unnamed()) TRY(require_transfer(context, file, name.get_directory_id()));
+  if (!request.publishes_unnamed())
+    TRY(require_transfer(context, file, name.get_directory_id(), /*adds_name=*/true));
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
   const pb::Attributes previous = inode->attributes();
   if (request.publishes_unnamed()) {

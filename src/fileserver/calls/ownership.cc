@@ -5,6 +5,21 @@
 namespace cellfs::fileserver {
 namespace {
 
+// The top of the tree around `directory` in which the caller has i without r, or InodeId{}.
+Result<InodeId> find_drop_box(MutationContext& context, InodeId directory) {
+  InodeId box{};
+  while (box != kRootInode) {
+    TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(directory));
+    TRY_ASSIGN(const auth::Rights rights, context.access.get_rights(*inode));
+    if ((rights & (auth::kInsertRight | auth::kReadRight)) != auth::kInsertRight) break;
+    box = std::exchange(directory, get_parent(*inode));
+  }
+  return box;
+}
+
+}  // namespace
+namespace {
+
 constexpr std::string_view kCreatorAttribute = "cellfs.creator";
 static_assert(kCreatorAttribute.starts_with(volume::kReservedAttributePrefix));
 
@@ -56,6 +71,17 @@ Result<volume::InodePtr> authorize_insertion(MutationContext& context, InodeId d
   }
   TRY(check_anonymous_change(context, *inode));
   return inode;
+}
+
+Result<> check_drop_box_boundary(MutationContext& context, const volume::Inode& inode,
+                                 InodeId directory, bool adds_name) {
+  const uint64_t name_count = inode.attributes().link_count() + (adds_name ? 1 : 0);
+  if (get_parent(inode) == directory || (!is_directory(inode) && name_count <= 1)) return {};
+  TRY_ASSIGN(const InodeId source_box, find_drop_box(context, get_parent(inode)));
+  TRY_ASSIGN(const InodeId target_box, find_drop_box(context, directory));
+  if (source_box == target_box) return {};
+  return make_error(ErrorCode::kCrossVolume,
+                    "a directory or a hard link cannot enter or leave a drop box: copy it");
 }
 
 Result<> record_anonymous_creator(MutationContext& context, InodeId inode) {

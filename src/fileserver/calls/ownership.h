@@ -18,6 +18,11 @@ Result<> record_submission(MutationContext& context, InodeId inode, InodeId dire
 // to a directory that another user has submitted.
 Result<volume::InodePtr> authorize_insertion(MutationContext& context, InodeId directory);
 
+// kCrossVolume if the name that the caller gives `inode` in `directory` could leave a file with
+// names both inside and outside a drop box. Such a file could be changed after the box is closed.
+Result<> check_drop_box_boundary(MutationContext& context, const volume::Inode& inode,
+                                 InodeId directory, bool adds_name);
+
 // All anonymous clients are one owner. So what `i` allows on one's own inodes, it allows only to
 // the session that created them.
 Result<> record_anonymous_creator(MutationContext& context, InodeId inode);
