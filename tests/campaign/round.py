@@ -10,7 +10,6 @@ import traceback
 from pathlib import Path
 
 from campaign import recovery
-from campaign.actors.administration import CallbackActor
 from campaign.disk_errors import find_spurious_errors
 from campaign.findings import Findings
 from campaign.load import Load
@@ -41,13 +40,11 @@ def fork_actor(actor):
     return connection
 
 
-def compare_errors_with_faults(findings, scheduler, scenario):
+def compare_errors_with_faults(findings, scheduler):
     findings.operation_counts["disk_error"] += len(findings.disk_errors)
     findings.operation_counts.update(symptom.kind for symptom in findings.symptoms)
-    # Its moves leave the mounts without callbacks for a moment, although they are no faults.
-    expected_kinds = ["former_size"] if CallbackActor in scenario.actors else []
-    errors = [symptom for symptom in findings.symptoms if symptom.kind not in expected_kinds
-              and not is_explained(symptom, scheduler.fault_intervals)]
+    errors = [symptom for symptom in findings.symptoms
+              if not is_explained(symptom, scheduler.fault_intervals)]
     errors += find_spurious_errors(findings.disk_errors, scheduler.disk_faults)
     findings.disk_errors, findings.symptoms = [], []
     for error in errors[:MAX_REPORTED_ERROR_COUNT]:
@@ -76,7 +73,7 @@ def run_scenario(options, findings):
     for connection in connections:
         findings.merge(connection.recv())
     findings.merge(load.collect_findings())
-    compare_errors_with_faults(findings, scheduler, scenario)
+    compare_errors_with_faults(findings, scheduler)
 
     try:
         recovery.wait_for_recovery(testbed)

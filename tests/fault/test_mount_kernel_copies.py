@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import check_known_issue
 from support.mappings import map_file, store_bytes
 from support.mount import repeat_call, requires_shared_mappings
 
@@ -39,8 +38,6 @@ def test_copy_keeps_a_concurrent_store_beside_its_range(root):
         assert mapping[:] == b"mr"
 
 
-@pytest.mark.known_issue("the new server acknowledges changes before the mount has a callback",
-                         is_race=True)
 def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount):
     def append_and_copy():
         writer.write(b"x")
@@ -54,5 +51,4 @@ def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount):
           open(local / "copy", "wb") as target, repeat_call(append_and_copy)):
         for server in ("file-1", "file-0", "file-1"):
             cell.run("volume", "move", volume, server)
-    with check_known_issue():
-        assert set(copied_counts) == {1}
+    assert set(copied_counts) == {1}

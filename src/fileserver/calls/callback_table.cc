@@ -111,6 +111,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
     ++shard.holder_count;
     ++holder_count_;
   }
+  if (grant.request.is_required) session->mark_callback_required();
   holder->has_callback = true;
   holder->may_read = may_read;
   holder->grant_sequence = std::max(holder->grant_sequence, grant.lease.invalidation_sequence());

@@ -114,6 +114,10 @@ void FileService::inherit_leases(VolumeId volume, TimePoint service_end) {
       {.volumes = std::vector{volume}, .expiry = service_end + state_->lease_duration});
 }
 
+void FileService::end_inherited_leases(VolumeId volume) {
+  state_->callbacks.get_recovery_hold().end_server_leases(volume);
+}
+
 void FileService::set_renewal_deadline(TimePoint deadline) { state_->renewal_deadline = deadline; }
 
 void FileService::start_grace_period(VolumeId volume) {

@@ -47,18 +47,20 @@ class FileService {
   // Call after a copy has switched to a new release or name.
   void break_release_callbacks(VolumeId volume, Callback on_done = {});
 
-  // Breaks the volume's callbacks and grants no more. A handoff must wait for `on_done`.
+  // Breaks the volume's callbacks and grants no more.
   void withdraw_callbacks(VolumeId volume, Callback on_done);
-  // Ends a withdrawal, after the handoff or its abort.
+  // Ends a withdrawal.
   void resume_callbacks(VolumeId volume, bool restarts_holds = true);
   // Prepares a planned stop, so that the next process need not hold acknowledgements: ends all
   // callbacks on read-write volumes and grants no more. Blocks until every client has confirmed
-  // that or lost its lease. Calls are still served.
+  // that or lost its lease. Calls are still served. See Session::recall_callbacks for the exception.
   void recall_callbacks();
   // When every lease of an earlier process has ended, even one of which no record remains.
   TimePoint get_inherited_lease_end() const;
   // Another server renewed leases on `volume` until `service_end`. Acknowledgements wait for them.
   void inherit_leases(VolumeId volume, TimePoint service_end);
+  // That server's clients have confirmed the end of their callbacks.
+  void end_inherited_leases(VolumeId volume);
   // No lease is renewed from `deadline` on. Before it moves a deadline that has passed, the caller
   // withdraws the callbacks of the volumes that another server may have taken over.
   void set_renewal_deadline(TimePoint deadline);

@@ -25,6 +25,16 @@ void RecoveryHold::check_in(const LeaseHolder& holder) {
     end_lease(entry->second, released);
 }
 
+void RecoveryHold::end_server_leases(VolumeId volume) {
+  Barriers released;  // Destroyed after the lock.
+  const std::scoped_lock lock(mutex_);
+  const std::vector volumes = {volume};
+  for (auto next = leases_.begin(); next != leases_.end();) {
+    const auto entry = next++;
+    if (!entry->second.holder && entry->second.volumes == volumes) end_lease(entry, released);
+  }
+}
+
 void RecoveryHold::expire_leases(TimePoint now) {
   Barriers released;  // Destroyed after the lock.
   const std::scoped_lock lock(mutex_);

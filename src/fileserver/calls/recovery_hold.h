@@ -19,6 +19,8 @@ class RecoveryHold {
   void add_lease(InheritedLease lease);
   // The client has discarded everything that it cached in holder.epoch.
   void check_in(const LeaseHolder& holder);
+  // Ends the leases of unknown clients on `volume` alone, which another server granted.
+  void end_server_leases(VolumeId volume);
   void expire_leases(TimePoint now);
 
   // Holds `barrier` until every lease on `volume` has ended. Returns whether there is such a lease.

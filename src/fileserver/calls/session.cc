@@ -112,7 +112,7 @@ bool Session::add_volume_callback(VolumeId volume, TimePoint now) {
 
 void Session::finish_recall() {
   const std::scoped_lock lock(mutex_);
-  release_record();
+  if (is_recalled_) release_record();
 }
 
 bool Session::is_reporting_open_files(VolumeId volume) const {
@@ -194,6 +194,7 @@ bool Session::expire_barriers(TimePoint now) {
 
 uint64_t Session::recall_callbacks(TimePoint now) {
   std::unique_lock lock(mutex_);
+  if (has_required_callback_ && record_ != nullptr) return 0;
   is_recalled_ = true;
   uint64_t sequence = is_caching_mutable_data_ ? issued_sequence_ : 0;
   const auto callbacks = volume_callbacks_;

@@ -97,6 +97,7 @@ class Session {
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
   // Returns false after recall_callbacks.
   bool add_volume_callback(VolumeId volume, TimePoint now);
+  void mark_callback_required() { has_required_callback_ = true; }
   // Whether the client may have cached part of a read-write volume without a LeaseRecord.
   bool has_unrecorded_lease() const { return has_unrecorded_lease_; }
   // Call it once the invalidations of recall_callbacks are no longer outstanding.
@@ -124,7 +125,8 @@ class Session {
   bool expire_barriers(TimePoint now);
 
   // Ends every callback on a read-write volume, and accepts no more. Returns the sequence of the
-  // last invalidation, or 0 if the session never had such a callback.
+  // last invalidation, or 0 if the session never had such a callback. A client that has required
+  // a callback cannot stop caching, so its LeaseRecord passes to the next process instead.
   uint64_t recall_callbacks(TimePoint now);
 
   bool has_valid_lease(TimePoint now) const;
@@ -173,6 +175,7 @@ class Session {
   std::atomic<bool> is_ended_by_overflow_ = false;
   std::atomic<bool> tracks_names_ = false;
   std::atomic<bool> has_unrecorded_lease_ = false;
+  std::atomic<bool> has_required_callback_ = false;
   std::atomic<uint64_t> abandoned_sequence_ = 0;
   std::atomic<uint64_t> identity_digest_ = 0;
   std::atomic<int> pending_move_count_ = 0;

@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
-constexpr Duration kWithdrawnStallTimeout = 5s;  // While mounts' reads wait for their callbacks.
 constexpr Duration kMaxEvictionDuration = 2s;    // While writes wait.
 constexpr int kMaxHandoffAttemptCount = 10;
 
@@ -40,6 +39,24 @@ Task<Result<uint64_t>> measure_volume(Context& context, LocalVolume& local, Stor
     local.required_bytes = live_bytes + meter.get_byte_count();
   }
   co_return local.required_bytes;
+}
+
+pb::DecideMove::Request make_source_decision(const LocalVolume& local,
+                                             const pb::VolumeEntry& entry) {
+  pb::DecideMove::Request decision =
+      make_decision(entry, local.read_write ? local.read_write.get_state() : pb::CopyState());
+  decision.mutable_unrenewed_holders()->Assign(local.unrenewed_holders.begin(),
+                                               local.unrenewed_holders.end());
+  return decision;
+}
+
+// The target acknowledges changes from then on, so no client may still rely on this server.
+ReplyTask<pb::DecideMove> send_final_decision(Context& context, const pb::VolumeEntry& entry,
+                                              pb::DecideMove::Request decision) {
+  if (decision.fencing_number() != 0) co_await break_callbacks(context, VolumeId{entry.id()});
+  CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
+  co_return co_await target->call_until_admitted<pb::DecideMove>(
+      decision, Clock::now() + kUnreachableTimeout);
 }
 
 // Runs until `throttle` is destroyed.
@@ -77,14 +94,8 @@ class MoveSender {
     if (!local_.standby_lease_expiry || has_eviction_failed_) {
       CO_TRY_ASSIGN(single_copy, co_await impose_demand(JobDemand::kSingleCopy));
     }
-    const ScopeGuard withdrawal =
-        make_scope_guard([this] { context_.files.resume_callbacks(local_.id); });
-    co_await withdraw_callbacks();
     ++handoff_attempt_count_;
-    stall_timeout_ = kWithdrawnStallTimeout;
-    const Result<> converged = co_await send_until_converged();
-    stall_timeout_ = kStallTimeout;
-    CO_TRY(converged);
+    CO_TRY(co_await send_until_converged());
     ScopeGuard write_block;
     if (!single_copy) {
       // The standby keeps every acknowledged write until the handoff.
@@ -93,10 +104,12 @@ class MoveSender {
       has_eviction_failed_ = !demand;
       if (!demand) co_return make_error(ErrorCode::kUnavailable, "{}", demand.error().message);
       single_copy = *std::move(demand);
-      // A lapse of the standby's lease may have ended the withdrawal.
-      co_await withdraw_callbacks();
     }
-    co_return co_await hand_off();
+    CO_TRY(co_await hand_off());
+    write_block.reset();
+    context_.files.resume_callbacks(local_.id);  // Also forgets the volume's holds and orphans.
+    co_await transfer_callbacks();
+    co_return {};
   }
 
   // Returns when the standby's term has ended. A promotion also ends the job.
@@ -178,7 +191,7 @@ class MoveSender {
  private:
   template <typename T>
   Task<Result<T>> run_until_cancelled(Task<Result<T>> task) {
-    return run_cancellable(context_, local_, entry_.job().id(), std::move(task), stall_timeout_);
+    return run_cancellable(context_, local_, entry_.job().id(), std::move(task), kStallTimeout);
   }
 
   // The wait does not count towards kUnreachableTimeout.
@@ -190,10 +203,18 @@ class MoveSender {
     co_return guard;
   }
 
-  Task<> withdraw_callbacks() {
-    co_await wait_for_callback(context_.loop, [this](auto on_done) {
-      context_.files.withdraw_callbacks(local_.id, on_done);
-    });
+  // A mount with open files confirms the end of its callbacks once it has new ones, so the target
+  // serves reads before that. Its acknowledgements wait for the final decision.
+  Task<> transfer_callbacks() {
+    const auto has_ended = std::make_shared<std::atomic<bool>>(false);
+    context_.files.break_volume_callbacks(local_.id, [has_ended] { *has_ended = true; });
+    const Result<rpc::Channel*> target = get_target();
+    if (*has_ended || !target_inherits_callbacks_ || !target) co_return;
+    pb::DecideMove::Request decision = make_source_decision(local_, entry_);
+    decision.set_has_callbacks(true);
+    // After a failure, the final decision publishes the copy.
+    std::ignore = co_await (*target)->call_until_admitted<pb::DecideMove>(
+        decision, Clock::now() + kMaxHandoffDuration);
   }
 
   // A fill can label a snapshot that the target has passed. The standby then needs an older base.
@@ -212,7 +233,7 @@ class MoveSender {
   }
 
   Task<Result<>> prepare_departure() {
-    // Readers of open files wait during the withdrawal, so absent clients' leases must end first.
+    // Absent clients' leases end here, so that no writer waits for them after the handoff.
     co_await break_callbacks(context_, local_.id);
     if (!local_.standby_lease_expiry) co_return {};
     // The volume has one copy from its departure until the standby has caught up from this base.
@@ -246,6 +267,7 @@ class MoveSender {
     }
     CO_TRY(reply);
     target_store_id_ = reply->store_id();
+    target_inherits_callbacks_ = reply->inherits_callbacks();
     // The target may not have heard of it yet.
     if (context_.peers.is_retired(target_store_id_)) {
       co_return make_error(ErrorCode::kOffline, "the target's store {:016x} is retired",
@@ -308,7 +330,7 @@ class MoveSender {
   pb::VolumeRecords sealed_records_;
   uint64_t target_store_id_ = 0;
   uint64_t required_bytes_ = 0;
-  Duration stall_timeout_ = kStallTimeout;
+  bool target_inherits_callbacks_ = false;
   bool has_stalled_ = false;
   uint64_t sent_standby_base_id_ = 0;
   // The next attempt then waits for a majority before it makes clients wait.
@@ -368,10 +390,8 @@ bool awaits_move_partition(const Context& context, const pb::VolumeEntry& entry)
 
 Task<StepResult> repeat_handoff(Context& context, LocalVolume& local,
                                 const pb::VolumeEntry& entry) {
-  const pb::DecideMove::Request decision = make_decision(entry, local.read_write.get_state());
-  CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
-  CO_TRY(co_await target->call_until_admitted<pb::DecideMove>(decision,
-                                                              Clock::now() + kUnreachableTimeout));
+  CO_TRY(co_await send_final_decision(context, entry,
+                                      make_decision(entry, local.read_write.get_state())));
   co_return std::nullopt;
 }
 
@@ -384,17 +404,13 @@ Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                          context.self.name);
   }
   const pb::CopyState state = local.read_write ? local.read_write.get_state() : pb::CopyState();
-  pb::DecideMove::Request decision = make_decision(entry, state);
-  decision.mutable_unrenewed_holders()->Assign(local.unrenewed_holders.begin(),
-                                               local.unrenewed_holders.end());
+  const pb::DecideMove::Request decision = make_source_decision(local, entry);
   if (decision.fencing_number() != 0 && context.peers.is_retired(state.target_store_id())) {
     co_return make_completion(
         entry, make_error(ErrorCode::kOffline, "the store that volume {} moved to was retired",
                           entry.name()));
   }
-  CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
-  CO_TRY_ASSIGN(const auto reply, co_await target->call_until_admitted<pb::DecideMove>(
-                                      decision, Clock::now() + kUnreachableTimeout));
+  CO_TRY_ASSIGN(const auto reply, co_await send_final_decision(context, entry, decision));
   if (reply.is_published()) {
     pb::JobCompletion completion = make_completion(entry);
     completion.set_store_id(reply.store_id());

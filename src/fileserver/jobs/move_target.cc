@@ -133,6 +133,7 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   CO_TRY(result);
   pb::StageMove::Reply reply;
   reply.set_store_id(local.incoming.partition->get_store_id());
+  reply.set_inherits_callbacks(true);
   co_return reply;
 }
 
@@ -180,6 +181,7 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
       CO_TRY(co_await inherit_fencing_number(context, local.incoming, decision.fencing_number()));
       context.files.resume_callbacks(local.id);
       context.files.inherit_lock_holds(decision);
+      if (decision.has_callbacks()) context.files.inherit_leases(local.id, Clock::now());
       local.received_job_id = decision.job_id();
       CO_TRY(co_await context.volumes.activate_copy(
           local, local.incoming, local.read_write,
@@ -188,6 +190,10 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
                                             : local.incoming.get_metadata()->volume().name())));
       break;
     case TargetAction::kConfirm:
+      if (!decision.has_callbacks() && local.received_job_id == decision.job_id() &&
+          local.read_write && local.read_write.get_state().job_id() == decision.job_id()) {
+        context.files.end_inherited_leases(local.id);
+      }
       break;
   }
   if (!local.read_write)  // It has left again during the suspension, so the job has ended.
