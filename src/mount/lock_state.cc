@@ -67,6 +67,14 @@ bool HeldLocks::has_locks(pb::LockKind kind, uint64_t owner) const {
   return ranges_by_owner_.contains({kind, owner});
 }
 
+std::vector<uint64_t> HeldLocks::list_range_owners() const {
+  std::vector<uint64_t> owners;
+  for (const auto& [key, ranges] : ranges_by_owner_) {
+    if (key.first == pb::LOCK_KIND_RANGE) owners.push_back(key.second);
+  }
+  return owners;
+}
+
 bool HeldLocks::has_exclusive_lock() const {
   for (const auto& [owner, ranges] : ranges_by_owner_) {
     if (owner.first == pb::LOCK_KIND_MAPPING) continue;

@@ -38,6 +38,7 @@ class HeldLocks {
 
   bool is_empty() const { return ranges_by_owner_.empty(); }
   bool has_locks(pb::LockKind kind, uint64_t owner) const;
+  std::vector<uint64_t> list_range_owners() const;
   bool has_exclusive_lock() const;  // A mapping lock does not count.
   bool has_exclusive_range(const std::function<bool(const LockChange&)>& predicate) const;
   // Whether `lock`, an unlock or a downgrade, overlaps an exclusive lock of its owner.

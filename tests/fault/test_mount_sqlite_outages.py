@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.known_issues import check_known_issue
 from support.mappings import run_processes
 from support.mount import (CHANGE_COUNT, expect_errno, repeat_call, requires_shared_mappings,
                            run_program)
@@ -108,8 +107,7 @@ def test_process_that_lost_its_lock_undoes_no_commit(cell, start_mount, function
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("mapped_bytes", [0, pytest.param(1 << 30, marks=pytest.mark.known_issue(
-    "a page fault names no lock owner"))])
+@pytest.mark.parametrize("mapped_bytes", [0, 1 << 30])
 def test_reader_that_lost_its_lock_gets_no_mixed_snapshot(cell, start_mount, mapped_bytes):
     volume = cell.create_volume()
     frozen, survivor = (start_mount(cell, volume) for _ in range(2))
@@ -123,13 +121,12 @@ def test_reader_that_lost_its_lock_gets_no_mixed_snapshot(cell, start_mount, map
         with frozen.freeze():
             writer.executescript("UPDATE item SET value = 1; PRAGMA wal_checkpoint(TRUNCATE)")
         output = reader.communicate()[0]
-        with check_known_issue() if mapped_bytes else contextlib.nullcontext():
-            assert output in (b"", b"0\n")
+        assert output in (b"", b"0\n")
 
 
 @requires_shared_mappings
-@pytest.mark.known_issue("SQLite commits by a store to its index, and ignores the unlock's error")
 def test_commit_that_returns_as_its_daemon_is_killed_is_kept(cell, start_mount):
+    """SQLite commits by a store to its index, and ignores the error of the unlock that follows."""
     volume = cell.create_volume()
     failing, survivor = (start_mount(cell, volume) for _ in range(2))
     create_database(survivor.path / "database")
@@ -139,10 +136,10 @@ def test_commit_that_returns_as_its_daemon_is_killed_is_kept(cell, start_mount):
                           "COMMIT") as writer:
             failing.process.kill()
             failing.process.wait()
-            has_returned = writer.communicate()[0] == b"returned\n"
-        values = database.execute("SELECT DISTINCT value FROM item").fetchall()
-        with check_known_issue():
-            assert values == [(2,)] or not has_returned
+            assert writer.communicate()[0] == b"returned\n"
+        database.execute("UPDATE item SET value = value + 10")
+        assert database.execute("SELECT DISTINCT value FROM item").fetchall() == [(12,)]
+    assert count_rows(survivor.path / "database") == ROW_COUNT
 
 
 def test_process_that_lost_its_lock_changes_no_other_file_until_it_unlocks(cell, start_mount):

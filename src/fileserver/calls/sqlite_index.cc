@@ -1,0 +1,49 @@
+#include "fileserver/calls/sqlite_index.h"
+
+#include "fileserver/calls/lock_record.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+// From https://sqlite.org/walformat.html.
+constexpr uint64_t kIndexBlockBytes = 32 * kKiB;
+constexpr uint64_t kIsInitializedOffset = 12;
+constexpr uint64_t kWriteLockOffset = 120;       // The first byte that SQLite locks.
+constexpr uint64_t kConnectionLockOffset = 128;  // The last one.
+
+bool is_sqlite_writer(const pb::LockHolder& holder) {
+  bool has_lease = false;
+  bool has_write_lock = false;
+  bool has_connection_lock = false;
+  for (const pb::FileLock& lock : holder.locks()) {
+    const bool is_exclusive = lock.mode() == pb::LOCK_MODE_EXCLUSIVE;
+    if (lock.kind() == pb::LOCK_KIND_LEASE) has_lease = is_exclusive;
+    if (lock.kind() != pb::LOCK_KIND_RANGE) continue;
+    const uint64_t last_offset = lock.offset() + lock.length() - 1;
+    if (lock.length() == 0 || lock.offset() < kWriteLockOffset ||
+        last_offset > kConnectionLockOffset) {
+      return false;
+    }
+    has_write_lock |= is_exclusive && lock.offset() == kWriteLockOffset;
+    has_connection_lock |= !is_exclusive && last_offset == kConnectionLockOffset;
+  }
+  return has_lease && has_write_lock && has_connection_lock;
+}
+
+}  // namespace
+
+std::optional<SessionKey> find_sqlite_writer(const pb::LockRecord& record) {
+  const auto holder = std::ranges::find_if(record.holders(), is_sqlite_writer);
+  if (holder == record.holders().end()) return std::nullopt;
+  return get_session_key(*holder);
+}
+
+Result<> invalidate_sqlite_index(MutationContext& context, InodeId file) {
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
+  const uint64_t size = inode->attributes().size();
+  if (size == 0 || size % kIndexBlockBytes != 0) return {};
+  context.effects.changes.Add()->set_inode(std::to_underlying(file));
+  return context.transaction.write_file(file, kIsInitializedOffset, std::string_view("\0", 1));
+}
+
+}  // namespace cellfs::fileserver
