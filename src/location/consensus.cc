@@ -250,6 +250,7 @@ void Consensus::schedule_flush() {
 }
 
 void Consensus::flush() {
+  if (has_diverged_) return;
   conditions_.notify();
   const raft::Log& log = node_.get_log();
   if (std::exchange(configuration_index_, log.get_configuration_index()) !=
@@ -260,10 +261,9 @@ void Consensus::flush() {
   }
   raft::Output output = node_.take_output(Clock::now());
   if (output.has_diverged) {
-    exit_process(make_error(ErrorCode::kCorrupt,
-                            "the data directory is from another incarnation of the cell than that "
-                            "of sync site {}: move its files away to fetch the current database",
-                            node_.get_leader()));
+    has_diverged_ = true;
+    serving_index_ = UINT64_MAX;
+    return observer_->handle_divergence(transport_.get_endpoint(node_.get_leader()));
   }
   if (output.write) start_write(*std::move(output.write));
   transport_.send_messages(std::move(output.messages));

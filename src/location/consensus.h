@@ -30,6 +30,8 @@ class ConsensusObserver {
   virtual ~ConsensusObserver() = default;
   virtual void handle_committed(uint64_t first_index, std::vector<pb::LogEntry> entries) = 0;
   virtual void handle_snapshot_offer(Endpoint source) = 0;
+  // The log of `sync_site` contradicts a committed entry. The member takes no further part.
+  virtual void handle_divergence(Endpoint sync_site) = 0;
 };
 
 // Thread-safe. Once started, it runs until the process ends.
@@ -97,6 +99,7 @@ class Consensus {
   uint64_t delivered_index_;
   uint64_t configuration_index_ = 0;  // Whose addresses the transport has.
   bool is_flush_scheduled_ = false;
+  bool has_diverged_ = false;
   TimePoint activity_time_;
   TimePoint stamp_time_;
   uint64_t stamp_term_ = 0;

@@ -235,6 +235,8 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
     co_await revoke_former_tokens(identity, claims);
     const Result<> may_change =
         co_await rollback_guard_.prepare_change(identity, Clock::now() + kPeriodicWorkInterval);
+    co_await rollback_guard_.confirm_reporting_servers(identity,
+                                                       Clock::now() + kPeriodicWorkInterval);
     const Database& database = replica_.get_database();
     // An estimate, because the wall clock can jump. The command carries the exact value.
     const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));

@@ -5,6 +5,7 @@
 #include "base/log_output.h"
 #include "base/version.h"
 #include "location/credential_service.h"
+#include "location/divergence.h"
 #include "location/fatal_error.h"
 #include "location/load/replica_controller.h"
 #include "location/member_service.h"
@@ -82,6 +83,8 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
     spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server,
                                   settings.protects_new_cell));
     spawn_task(planner_service.run_rounds());
+    spawn_task(repair_divergence(replica, directory, config.node.name, credentials,
+                                 auth::RecordAuthenticator(record_secrets)));
     spawn_task(control_temporary_replicas(
         consensus, replica, database_service, *identity,
         {settings.max_temporary_replica_count, settings.temporary_replica_idle_timeout}));

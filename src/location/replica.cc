@@ -1,6 +1,7 @@
 #include "location/replica.h"
 
 #include "base/log.h"
+#include "location/database/operations.h"
 #include "location/database/queries.h"
 #include "location/fatal_error.h"
 #include "location/storage/snapshot.h"
@@ -196,6 +197,10 @@ void Replica::handle_snapshot_offer(Endpoint source) {
   });
 }
 
+void Replica::handle_divergence(Endpoint sync_site) {
+  get_loop().post([this, sync_site = std::move(sync_site)] { divergence_.set_value(sync_site); });
+}
+
 Task<Result<>> Replica::install_snapshot(Endpoint source) {
   rpc::Channel channel(get_loop(), credentials_, source, SessionId{0});
   std::string data;
@@ -210,6 +215,11 @@ Task<Result<>> Replica::install_snapshot(Endpoint source) {
                                                         [&] { return decode_snapshot(data); }));
   const pb::LogBase base = database.applied;
   if (base.position().index() <= applied_index_) co_return {};
+  // Raft compares no entry before a snapshot.
+  if (is_skipped_generation(database.counters, database_.counters.generation())) {
+    divergence_.set_value(source);
+    co_return {};
+  }
   exit_on_error(co_await run_on_pool(get_loop(), snapshot_pool_,
                                      [&] { return directory_.write_snapshot(data); }));
   if (base.position().index() > applied_index_) {

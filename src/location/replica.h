@@ -39,6 +39,8 @@ class Replica : public ConsensusObserver {
   Task<bool> wait_until(std::function<bool()> condition, TimePoint deadline) {
     return conditions_.wait_until(std::move(condition), deadline);
   }
+  // Returns the sync site, once that turns out to lack a change that this copy has.
+  Task<Endpoint> await_divergence() { co_return co_await divergence_; }
   // Returns when the database includes every write that completed before the call.
   Task<Result<>> synchronize(TimePoint deadline);
   // Returns the command's serialized reply, once this copy has applied it.
@@ -47,6 +49,7 @@ class Replica : public ConsensusObserver {
  private:
   void handle_committed(uint64_t first_index, std::vector<pb::LogEntry> entries) override;
   void handle_snapshot_offer(Endpoint source) override;
+  void handle_divergence(Endpoint sync_site) override;
 
   void tick();
   void publish_changes();
@@ -72,6 +75,7 @@ class Replica : public ConsensusObserver {
 
   Timer tick_timer_{thread_.get_loop()};
   ConditionQueue conditions_;
+  Completion<Endpoint> divergence_;
   pb::FollowPrincipals::Request authenticator_position_;
   // Reads share one confirmation, which must start after they arrive.
   std::vector<Completion<Result<uint64_t>>> unconfirmed_reads_;

@@ -43,10 +43,10 @@ raft::Position ReportedPositions::find_known_commit(const pb::DatabaseCounters& 
   return latest;
 }
 
-bool ReportedPositions::has_recent_report(const std::string& server) const {
+bool ReportedPositions::has_report_since(const std::string& server, TimePoint time) const {
   const std::scoped_lock lock(mutex_);
   const auto report = reports_.find(server);
-  return report != reports_.end() && Clock::now() < report->second.time + kMaxReportAge;
+  return report != reports_.end() && time < report->second.time + kMaxReportAge;
 }
 
 pb::Freshness ReportedPositions::find_latest_position(const pb::DatabaseCounters& counters) const {

@@ -19,7 +19,8 @@ class ReportedPositions {
   void raise_store_positions(pb::ServerEntry& server) const;
   // The last log entry that a file server has seen applied since the last vouch.
   raft::Position find_known_commit(const pb::DatabaseCounters& counters) const;
-  bool has_recent_report(const std::string& server) const;
+  // Whether a report of `server` was recent at `time`, or has arrived since.
+  bool has_report_since(const std::string& server, TimePoint time) const;
   // The position with the highest generation in this database and cell incarnation.
   pb::Freshness find_latest_position(const pb::DatabaseCounters& counters) const;
   // Whether a running file server has yet to return what that vouch has lost.

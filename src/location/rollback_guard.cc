@@ -19,21 +19,33 @@ RollbackGuard::RollbackGuard(Replica& replica, const ReportedPositions& position
       report_deadline_(disk_state != raft::DiskState::kCurrent ? Clock::now() + kEvidenceWait
                                                                : TimePoint{}),
       // A disk that is known to be old counts toward no majority, and so can hide no change.
-      needs_precaution_(disk_state == raft::DiskState::kUnproven),
+      is_disk_unproven_(disk_state == raft::DiskState::kUnproven),
+      needs_precaution_(is_disk_unproven_),
       precaution_client_id_(generate_random_id()) {}
 
-bool RollbackGuard::has_silent_server() const {
-  return std::ranges::any_of(replica_.get_database().servers, [&](const auto& item) {
-    const auto& [name, server] = item;
+std::vector<std::string> RollbackGuard::list_silent_servers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, server] : replica_.get_database().servers) {
     const bool is_retired = !server.stores().empty() &&
                             std::ranges::all_of(server.stores(), &pb::StoreEntry::is_retired);
-    return server.kind() == pb::SERVER_KIND_FILE && !is_retired &&
-           !positions_.has_recent_report(name);
-  });
+    if (server.kind() == pb::SERVER_KIND_FILE && !is_retired &&
+        !positions_.has_report_since(name, suspicion_time_)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+// The only witness of a lost change can then be a server that the database does not list, or a
+// member that is down. A single rollback among intact members loses nothing.
+bool RollbackGuard::may_be_rolled_back_with_others() const {
+  const auto& members = replica_.get_database().applied.configuration().members();
+  return is_disk_unproven_ &&
+         (has_seen_recovery_ || std::ranges::count_if(members, &pb::RaftMember::is_voter) == 1);
 }
 
 bool RollbackGuard::awaits_first_reports() const {
-  return Clock::now() < report_deadline_ && has_silent_server();
+  return Clock::now() < report_deadline_ && !list_silent_servers().empty();
 }
 
 // A silent server counts too: it may have yet to reconnect to a member that has just started.
@@ -68,20 +80,37 @@ Task<Result<>> RollbackGuard::prepare_change(const auth::Identity& caller, TimeP
   if (!needs_precaution_) co_return {};
   CO_TRY(co_await replica_.synchronize(deadline));  // The log may register further servers.
   CO_TRY(co_await check_call(caller, deadline));
-  if (has_silent_server()) CO_TRY(co_await take_precaution(deadline));
+  const std::vector<std::string> silent_servers = list_silent_servers();
+  const uint32_t rule_version = choose_rule_version(replica_.get_database());
+  // A member of 0.4 would execute it as a vouch, and one of 0.5 would ignore silent_servers.
+  if (rule_version >= 5 && (!silent_servers.empty() || may_be_rolled_back_with_others())) {
+    pb::SkipLostNumbers::Request request;
+    request.set_is_precaution(true);
+    if (rule_version >= 6)
+      request.mutable_silent_servers()->Assign(silent_servers.begin(), silent_servers.end());
+    CO_TRY(co_await execute_skip(request, precaution_client_id_, deadline));
+  }
   needs_precaution_ = false;
   co_return {};
 }
 
-Task<Result<>> RollbackGuard::take_precaution(TimePoint deadline) {
+Task<> RollbackGuard::confirm_reporting_servers(const auth::Identity& caller, TimePoint deadline) {
+  pb::SkipLostNumbers::Request request;
+  for (const std::string& name : replica_.get_database().counters.unconfirmed_servers()) {
+    if (positions_.has_report_since(name, Clock::now())) request.add_confirmed_servers(name);
+  }
+  // check_call fails if one of the reports shows a lost position.
+  if (!request.confirmed_servers().empty() && co_await check_call(caller, deadline))
+    std::ignore = co_await execute_skip(request, generate_random_id(), deadline);
+}
+
+Task<Result<>> RollbackGuard::execute_skip(const pb::SkipLostNumbers::Request& request,
+                                           uint64_t client_id, TimePoint deadline) {
   pb::Command command;
   command.set_rule_version(choose_rule_version(replica_.get_database()));
-  if (command.rule_version() < 5) co_return {};  // A member of 0.4 would execute it as a vouch.
-  pb::SkipLostNumbers::Request request;
-  request.set_is_precaution(true);
   command.set_method_id(rpc::get_declaration<pb::SkipLostNumbers>().id());
   command.set_request(request.SerializeAsString());
-  command.mutable_request_id()->set_client_id(precaution_client_id_);
+  command.mutable_request_id()->set_client_id(client_id);
   command.set_user(std::to_underlying(auth::kServerUser));
   command.set_user_name("system:server");
   if (co_await replica_.execute(std::move(command), deadline)) co_return {};
@@ -89,10 +118,13 @@ Task<Result<>> RollbackGuard::take_precaution(TimePoint deadline) {
 }
 
 void RollbackGuard::record_recovering_member(const std::string& name) {
+  has_seen_recovery_ = true;
   recovering_members_.insert(name);
   if (recovering_members_.size() < 2) return;
   recovering_members_.clear();
-  if (needs_precaution_ || !has_silent_server()) return;
+  if (needs_precaution_) return;
+  suspicion_time_ = Clock::now();
+  if (list_silent_servers().empty()) return;
   needs_precaution_ = true;
   precaution_client_id_ = generate_random_id();
 }

@@ -17,9 +17,11 @@ class RollbackGuard {
 
   // kBusy if `caller` must retry.
   Task<Result<>> check_call(const auth::Identity& caller, TimePoint deadline);
-  // As check_call. If the members' disks may be rolled back and a file server has stayed silent, it
-  // first makes the database skip the numbers that the server may have seen.
+  // As check_call. If the members' disks may be rolled back, it first makes the database skip the
+  // numbers that a server which is down may have seen.
   Task<Result<>> prepare_change(const auth::Identity& caller, TimePoint deadline);
+  // Lets the standbys take over again whose primaries have reported since such a skip.
+  Task<> confirm_reporting_servers(const auth::Identity& caller, TimePoint deadline);
   // As check_call, and kStale if the last vouch follows `vouch_generation` or returns are pending.
   // A retry of the same request, as after kBusy, would delay the caller's own returns.
   Task<Result<>> check_completions(const auth::Identity& caller, uint64_t vouch_generation,
@@ -34,15 +36,20 @@ class RollbackGuard {
   pb::Freshness find_seen_position() const;
 
  private:
-  bool has_silent_server() const;
-  Task<Result<>> take_precaution(TimePoint deadline);
+  std::vector<std::string> list_silent_servers() const;
+  bool may_be_rolled_back_with_others() const;
+  Task<Result<>> execute_skip(const pb::SkipLostNumbers::Request& request, uint64_t client_id,
+                              TimePoint deadline);
   bool awaits_first_reports() const;
   bool awaits_all_returns() const;
 
   Replica& replica_;
   const ReportedPositions& positions_;
   const TimePoint report_deadline_;
+  const bool is_disk_unproven_;
   bool needs_precaution_;
+  TimePoint suspicion_time_ = Clock::now();  // An older report does not exclude a loss.
+  bool has_seen_recovery_ = false;
   uint64_t precaution_client_id_;  // Concurrent calls share one command.
   std::set<std::string> recovering_members_;
   pb::Freshness follower_position_;

@@ -11,7 +11,6 @@ import pytest
 
 from support.cell import poll_until, wait_until
 from support.identity import create_user
-from support.known_issues import check_known_issue
 from support.volumes import (create_pair, replace_disk, show_volume, wait_for_standby,
                              wait_for_state)
 
@@ -302,7 +301,6 @@ def test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_dow
     assert cell.read_file("home:/file") == b"acknowledged"
 
 
-@pytest.mark.known_issue("a takeover needs no comparison until the rollback is detected")
 def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
     cell = start_cell(file_servers=3, location_servers=1)
     name = create_pair(cell)
@@ -314,12 +312,37 @@ def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
     cell.write_file(f"{name}:/file", b"new")
     roll_back_with_silent_file_server(cell, tmp_path)
     cell.start_node("file-2")
-    result = cell.run("file", "get", f"{name}:/file", "-", "--timeout", 30, status=None)
-    with check_known_issue():
-        assert result.stdout != b"old"
+    assert cell.run("file", "get", f"{name}:/file", "-", "--timeout", 10, status=None).stdout == b""
+    cell.start_node("file-1")
+    assert cell.read_file(f"{name}:/file") == b"new"
 
 
-@pytest.mark.known_issue("the members wait only for the file servers that their database has")
+@pytest.mark.parametrize("is_primary_retired", [False, True])
+def test_takeover_resumes_once_the_primary_has_reported_or_is_retired(start_cell,
+                                                                      is_primary_retired):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    wait_for_standby(cell, name)
+    store = cell.run_json("partition", "list", "file-1")[0]["store"]
+    for node in ("location-0", "file-1"):
+        cell.kill_node(node)
+    remove_position_files(cell, "location-0")
+    cell.start_node("location-0")
+    wait_until(lambda: cell.run("user", "create", f"u{uuid.uuid4().hex[:8]}",
+                                status=None).returncode == 0)
+    assert show_volume(cell, name)["server"] == "file-1"
+    if is_primary_retired:
+        wait_until(lambda: cell.run("partition", "retire", "file-1", store,
+                                    status=None).returncode == 0)
+    else:
+        cell.start_node("file-1")
+        cell.write_file(f"{name}:/file", b"contents")
+        wait_for_standby(cell, name)
+        cell.kill_node(show_volume(cell, name)["server"])
+    assert cell.read_file(f"{name}:/file") == b"contents"
+
+
 def test_volume_outlasts_a_rollback_to_before_its_server_was_registered(start_cell, tmp_path):
     def remove_server(cell):
         cell.kill_node("file-1")
@@ -332,17 +355,17 @@ def test_volume_outlasts_a_rollback_to_before_its_server_was_registered(start_ce
     cell = start_cell_before_lost_changes(start_cell, tmp_path, remove_server)
     register_server()
     cell.run("volume", "create", "lost", "--server", "file-1")
+    cell.write_file("lost:/file", b"contents")
     roll_back_with_silent_file_server(cell, tmp_path)
     cell.run("volume", "create", *(f"later-{index}" for index in range(20)), "--server", "file-0")
     register_server()
-    exists = poll_until(lambda: cell.run("volume", "show", "lost", status=None).returncode == 0, 5)
-    with check_known_issue():
-        assert exists
+    wait_until(lambda: cell.run("volume", "show", "lost", status=None).returncode == 0, 30)
+    assert cell.read_file("lost:/file") == b"contents"
 
 
-@pytest.mark.known_issue("the database cannot merge the log of a returning member")
 def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_cell, tmp_path):
     cell = start_cell(location_servers=5)
+    name = cell.create_volume()
     cell.kill_node("file-0")
     for node in ROLLED_BACK_NODES:
         copy_disk(cell, node, tmp_path / node)
@@ -350,6 +373,10 @@ def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_c
         cell.kill_node(node)
     cell.wait_for_sync_site()
     cell.run("user", "create", "carol")
+    cell.run("volume", "set", name, "--quota", "7MiB", "--timeout", 1, status=None)
+    quota_bytes = show_volume(cell, name)["quota_bytes"]
+    # A member stores that a change is committed with its next entry at the latest.
+    cell.run("user", "create", "last-change")
     cell.kill_node("location-4")
     roll_back_members(cell, tmp_path, ROLLED_BACK_NODES)
     for node in cell.get_nodes():
@@ -359,9 +386,11 @@ def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_c
     wait_until(lambda: cell.run("user", "create", f"u{uuid.uuid4().hex[:8]}",
                                 status=None).returncode == 0)
     cell.run("cluster", "start", cell.directory, "location-4", "--timeout", 1, status=None)
-    exists = poll_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 5)
-    with check_known_issue():
-        assert exists
+    wait_until((cell.get_data_directory("location-4") / "log.diverged").exists, 30)
+    cell.run("user", "show", "carol")
+    cell.start_node("file-0")
+    assert show_volume(cell, name)["quota_bytes"] == quota_bytes == 7 << 20
+    cell.run("status", "--wait")
 
 
 def test_outdated_members_hide_no_change_of_two_rolled_back_ones(start_cell, tmp_path):

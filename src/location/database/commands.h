@@ -22,6 +22,7 @@ struct Transaction {
   }
   bool has_planner() const { return has_rule_version(kPlannerRuleVersion); }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
+  bool is_from_member() const { return has_role(pb::ROLE_LOCATION) && has_rule_version(6); }
   // Whether the caller is the user `id` or in the group `id`.
   bool is_caller(int32_t id) const {
     return id == command.user() ||

@@ -146,7 +146,8 @@ const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::Vo
   const auto servers = list_named_servers(entry);
   const auto& jobs = database.volumes.get_entries_by_job_id();
   if (!is_lost_entry(database, entry) || !std::ranges::all_of(servers, is_registered) ||
-      std::ranges::count(servers, transaction.command.user_name()) == 0 ||
+      (std::ranges::count(servers, transaction.command.user_name()) == 0 &&
+       !transaction.is_from_member()) ||
       (jobs.contains(entry.job().id()) && jobs.at(entry.job().id()) != stored)) {
     return stored;
   }

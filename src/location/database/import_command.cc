@@ -52,6 +52,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
                           static_cast<uint64_t>(time / 1s)}));
   advance_counters(transaction);
   counters.clear_generation_gaps();
+  counters.clear_unconfirmed_servers();
   // The ACLs of surviving volumes can have the IDs that followed an earlier import.
   for (const int32_t id : {counters.reported_user_id(), counters.reported_group_id()}) {
     if (id != 0 && transaction.has_rule_version(3)) skip_principal_ids(counters, id);
@@ -278,6 +279,15 @@ Reply<pb::ImportDatabase> execute(const Transaction& transaction,
 Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
                                    const pb::SkipLostNumbers::Request& request) {
   pb::DatabaseCounters& counters = transaction.database.counters;
+  if (!request.confirmed_servers().empty()) {
+    erase_elements(*counters.mutable_unconfirmed_servers(), [&](const std::string& name) {
+      return find_element(request.confirmed_servers(), name) != nullptr;
+    });
+    return {};
+  }
+  for (const std::string& name : request.silent_servers()) {
+    if (!find_element(counters.unconfirmed_servers(), name)) counters.add_unconfirmed_servers(name);
+  }
   const uint64_t previous_generation = counters.generation();
   advance_counters(transaction);
   if (request.is_precaution()) {
@@ -288,6 +298,7 @@ Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
     refuse_tokens_of_lost_users(transaction);
     counters.set_vouch_generation(counters.generation());
     counters.clear_generation_gaps();
+    counters.clear_unconfirmed_servers();  // Every standby now compares positions first.
   }
   if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
     skip_volume_ids(transaction, counters.last_volume_id());

@@ -217,7 +217,7 @@ Reply<pb::ReportProgress> execute(const Transaction& transaction,
   TRY(check_batch_size(std::max(request.completions_size(), request.copies_size())));
   if (is_other_database(transaction.database, request.database_id()))
     return make_error(ErrorCode::kStale, "the report is for the jobs of a lost database");
-  if (!request.copies().empty() && !transaction.has_legacy_rules())
+  if (!request.copies().empty() && !transaction.has_legacy_rules() && !transaction.is_from_member())
     TRY(find_file_server(transaction.database, transaction.command.user_name()));
   pb::ReportProgress::Reply reply;
   for (const pb::JobCompletion& completion : request.completions()) {

@@ -52,6 +52,15 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
   store_volume(database, std::move(entry));
 }
 
+// The primary may have served alone since an eviction that a rollback of the database has lost.
+bool is_unconfirmed_takeover(const Transaction& transaction, const pb::VolumeEntry& entry,
+                             const pb::StandbyProposal& proposal) {
+  return proposal.change() == pb::STANDBY_CHANGE_PROMOTE &&
+         transaction.command.user_name() != entry.server() &&
+         find_element(transaction.database.counters.unconfirmed_servers(), entry.server()) &&
+         !has_lost_store(transaction.database, entry);
+}
+
 // Empty: no standby.
 Result<std::string> select_standby_server(const Transaction& transaction,
                                           const pb::VolumeEntry& entry,
@@ -150,7 +159,7 @@ Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
     const bool precedes_vouch =
         transaction.awaits_lost_entries() &&
         proposal.vouch_generation() < transaction.database.counters.vouch_generation();
-    if (entry && !precedes_vouch &&
+    if (entry && !precedes_vouch && !is_unconfirmed_takeover(transaction, *entry, proposal) &&
         accepts_proposal(*entry, transaction.command.user_name(), proposal,
                          has_lost_store(transaction.database, *entry))) {
       execute_proposal(transaction, *entry, proposal);

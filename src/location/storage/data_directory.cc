@@ -62,7 +62,7 @@ Result<StoredState> DataDirectory::load() {
     }
     log_warning("{} holds no usable database ({}): fetching it from the other members",
                 path_.string(), loaded.error().message);
-    TRY(rename_damaged_files());
+    TRY(rename_files(".damaged"));
     state = {};
   }
   TRY_ASSIGN(state.disk_state, load_proof());
@@ -107,9 +107,9 @@ Result<> DataDirectory::load_log(pb::LogWrite& log) {
   return log_->sync_data();
 }
 
-Result<> DataDirectory::rename_damaged_files() const {
+Result<> DataDirectory::rename_files(std::string_view suffix) const {
   for (const Path& path : {log_path_, snapshot_path_}) {
-    if (rename(path.c_str(), (path.string() + ".damaged").c_str()) != 0 && errno != ENOENT) {
+    if (rename(path.c_str(), path.string().append(suffix).c_str()) != 0 && errno != ENOENT) {
       return make_system_error(errno, "rename " + path.string());
     }
   }

@@ -33,12 +33,13 @@ class DataDirectory {
 
   [[nodiscard]] Result<> write_snapshot(std::string_view data) const;
   [[nodiscard]] Result<std::string> read_snapshot(uint64_t offset, size_t max_bytes) const;
+  // Appends `suffix` to the names of the log and the snapshot, so that the next load finds none.
+  [[nodiscard]] Result<> rename_files(std::string_view suffix) const;
 
  private:
   Result<> lock();
   Result<> load_files(StoredState& state);
   Result<> load_log(pb::LogWrite& log);
-  Result<> rename_damaged_files() const;
   Result<raft::DiskState> load_proof();
   Result<> write_proof(bool is_current) const;
 
