@@ -7,7 +7,6 @@
 #include "cli/volume_calls.h"
 #include "maintenance/dump_tree.h"
 #include "maintenance/file_restore.h"
-#include "maintenance/released_mount_points.h"
 #include "maintenance/repository.h"
 #include "maintenance/restore.h"
 
@@ -122,10 +121,7 @@ class RestoreFiles : public FileCommand {
 
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY_ASSIGN(const SourceOpener open_source,
-                  selection_.open_dump(context.cell.options, maintenance::kMaxTreePassCount + 3));
-    CO_TRY_ASSIGN(const auto header_source, open_source());
-    CO_TRY_ASSIGN(const auto first_record, header_source->read_record());
-    const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
+                  selection_.open_dump(context.cell.options, maintenance::kMaxTreePassCount + 2));
     if (target_.empty()) {
       target_ = selection_.volume_name + ":" + selection_.path;
       CO_TRY_ASSIGN(const auto source, open_source());
@@ -144,7 +140,7 @@ class RestoreFiles : public FileCommand {
     CO_TRY(co_await tool.load_servers());
     CO_TRY_ASSIGN(
         const FileRestoreReport report,
-        name_argument(co_await restore_files(context.client, restores_access_ ? nullptr : &tool,
+        name_argument(co_await restore_files(context.client, tool, !restores_access_,
                                              open_source, selection_.path, target, context.options),
                       target_));
     print_result(
@@ -154,27 +150,15 @@ class RestoreFiles : public FileCommand {
          {"replaced_name", report.replaced_name.empty() ? Json() : Json(report.replaced_name)}},
         context.cell.options.prints_json);
     report_restrictions(report.restricted_count);
-    if (!report.replaced_name.empty()) CO_TRY(co_await keep_mount_points(tool, dump, target));
+    if (!report.mount_point_status) {
+      const Error& error = report.mount_point_status.error();
+      if (error.code == ErrorCode::kOutcomeUnknown) co_return report.mount_point_status;
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "{} is restored, but may lack mount points of its volume's release: {}",
+                           target_, error.message);
+    }
     CO_TRY(report_damage(report.damaged_paths));
     co_return selection_.completeness;
-  }
-
-  // The replaced directory is still in the volume, and has the revocations.
-  Task<Result<>> keep_mount_points(Tool& tool, const pb::StreamHeader& dump,
-                                   client::EntryAddress target) const {
-    CO_TRY_ASSIGN(const auto lookup,
-                  co_await read_with_fallback([&](client::Consistency consistency) {
-                    return tool.get_location().lookup_volume(target.directory.view.volume,
-                                                             consistency, tool.get_deadline());
-                  }));
-    const pb::VolumeEntry& entry = lookup.volume();
-    ReleasedMountPoints mount_points(tool, get_position(dump, entry.id()), target);
-    Result<> restricted;
-    if (!restores_access_) restricted = co_await mount_points.apply_revocations(entry);
-    if (restricted) co_return co_await mount_points.add_to_volume(entry);
-    co_return make_error(ErrorCode::kOutcomeUnknown,
-                         "{} is restored, but may lack mount points of {}.readonly: {}", target_,
-                         entry.name(), restricted.error().message);
   }
 
   BackupSelection selection_;

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "maintenance/dump_tree.h"
+#include "maintenance/released_mount_points.h"
 #include "maintenance/revocations.h"
 #include "tree_copy/transfer.h"
 #include "tree_copy/tree_builder.h"
@@ -154,6 +155,23 @@ Task<Result<>> check_target(client::Client& client, client::EntryAddress target,
       target.name, existing_type == pb::FILE_TYPE_DIRECTORY ? "directory" : "mount point");
 }
 
+// Returns the volume's entry, or nothing if `target` does not exist.
+Task<Result<std::optional<pb::VolumeEntry>>> read_mount_points(client::Client& client, Tool& tool,
+    client::EntryAddress target, ReleasedMountPoints& mount_points, client::CallOptions options) {
+  const auto existing = co_await client::get_entry_status(client, target, options);
+  if (!existing && existing.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  CO_TRY(existing);
+  const auto look_up_volume = [&](client::Consistency consistency) {
+    return tool.get_location().lookup_volume(target.directory.view.volume, consistency,
+                                             tool.get_deadline());
+  };
+  auto lookup = co_await look_up_volume(client::Consistency::kLinearizable);
+  if (!lookup) lookup = co_await look_up_volume(client::Consistency::kAnyMember);
+  CO_TRY(lookup);
+  CO_TRY(co_await mount_points.read_release(lookup->volume()));
+  co_return lookup->volume();
+}
+
 // Returns the new name of what was at `target`, or an empty string.
 Task<Result<std::string>> publish_tree(client::Client& client, std::string staging_name,
                                        client::EntryAddress target, client::CallOptions options) {
@@ -182,7 +200,7 @@ Task<Result<std::string>> publish_tree(client::Client& client, std::string stagi
 
 }  // namespace
 
-Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool* tool,
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool, bool keeps_revocations,
                                               SourceOpener open_source, std::string volume_path,
                                               client::EntryAddress target,
                                               client::CallOptions options) {
@@ -197,7 +215,7 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool* tool
   CO_TRY_ASSIGN(const auto first_record, source->read_record());
   const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
   const auto fetch_current_restrictions = [&] {
-    return find_restrictions(tool, dump, tree, volume_path, target.directory);
+    return find_restrictions(keeps_revocations ? &tool : nullptr, dump, tree, volume_path, target.directory);
   };
   CO_TRY_ASSIGN(const Restrictions restrictions, co_await fetch_current_restrictions());
   FileRestoreReport report{.restricted_count = restrictions.size()};
@@ -209,11 +227,22 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool* tool
   client::TreeBuilder builder(client, std::move(entries), {target.directory, staging_name},
                               options);
   Result<> written = co_await write_tree(builder, tree, *source);
+  // Before the tree is published, so that a killed command leaves it with all of them or unchanged.
+  ReleasedMountPoints mount_points(
+      tool, get_position(dump, std::to_underlying(target.directory.view.volume)), target);
+  Result<std::optional<pb::VolumeEntry>> volume;
+  if (written) volume = co_await read_mount_points(client, tool, target, mount_points, options);
   if (written)
     written = check_same_restrictions(restrictions, co_await fetch_current_restrictions());
   if (!written) {
     co_await builder.remove_entries();
     co_return std::unexpected(written.error());
+  }
+  if (!volume) report.mount_point_status = std::unexpected(volume.error());
+  if (volume && *volume) {
+    if (keeps_revocations) report.mount_point_status = co_await mount_points.apply_revocations(**volume);
+    if (report.mount_point_status)
+      report.mount_point_status = co_await mount_points.add_to_volume(**volume, staging_name);
   }
   const auto replaced_name = co_await publish_tree(client, staging_name, target, options);
   if (!replaced_name) co_return client::mark_partly_done(replaced_name.error(), report.entry_count);

@@ -211,17 +211,18 @@ Task<Result<>> ReleasedMountPoints::apply_revocations(const pb::VolumeEntry& ent
   co_return {};
 }
 
-Task<Result<uint64_t>> ReleasedMountPoints::merge_release(const pb::VolumeEntry& entry) {
+Task<Result<uint64_t>> ReleasedMountPoints::merge_release(const pb::VolumeEntry& entry, std::string staging_name) {
   CO_TRY(co_await read_release(entry));
   if (is_empty()) co_return 0;
   std::vector<ReleasedNode> nodes = top_.name.empty() ? root_.children : std::vector(1, root_);
+  if (!staging_name.empty()) nodes.front().entry.name = std::move(staging_name);
   const InodeAddress directory{{VolumeId{entry.id()}}, top_.directory.inode};
   co_return co_await run_with_client(tool_, &MountPointWriter::merge_nodes, directory,
                                      std::move(nodes));
 }
 
-Task<Result<>> ReleasedMountPoints::add_to_volume(const pb::VolumeEntry& entry) {
-  const Result<uint64_t> added_count = co_await merge_release(entry);
+Task<Result<>> ReleasedMountPoints::add_to_volume(const pb::VolumeEntry& entry, std::string staging_name) {
+  const Result<uint64_t> added_count = co_await merge_release(entry, std::move(staging_name));
   if (!added_count) {
     co_return make_error(ErrorCode::kOutcomeUnknown,
                          "volume {0} is restored, but may lack mount points of {0}.readonly; add "

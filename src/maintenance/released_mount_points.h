@@ -32,10 +32,11 @@ class ReleasedMountPoints {
   // must still have the contents that the restore replaces.
   Task<Result<>> apply_revocations(const pb::VolumeEntry& entry);
   // Call it after the restore. A failure is kOutcomeUnknown, meaning partly done.
-  Task<Result<>> add_to_volume(const pb::VolumeEntry& entry);
+  // With a `staging_name`, it adds them to that sibling of `top` instead.
+  Task<Result<>> add_to_volume(const pb::VolumeEntry& entry, std::string staging_name = "");
 
  private:
-  Task<Result<uint64_t>> merge_release(const pb::VolumeEntry& entry);
+  Task<Result<uint64_t>> merge_release(const pb::VolumeEntry& entry, std::string staging_name);
 
   Tool& tool_;
   const VolumePosition restored_;

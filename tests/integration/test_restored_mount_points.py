@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import poll_until, wait_until
 from support.volumes import (replace_disk, retire_server, save_disk, wait_for_jobs,
                              wait_for_replicas, wait_for_state)
 
@@ -85,6 +85,24 @@ def test_restore_of_a_directory_keeps_only_its_mount_points(cell, tmp_path):
              "--repository", tmp_path / "repository")
     cell.run("mountpoint", "show", "tree:/users/new")
     cell.run("mountpoint", "show", "tree:/courses/2027/algebra", status=1)
+
+
+def test_killed_restore_of_a_directory_keeps_its_mount_points(cell, tmp_path):
+    def count_names():
+        return len(cell.run_json("file", "ls", "tree:/"))
+
+    name_count = count_names()
+    cell.pause_node("file-2")  # The command cannot read the release.
+    with cell.start_command("backup", "restore-files", "tree", "--path", "/users",
+                            "--repository", tmp_path / "repository") as restore:
+        try:
+            wait_until(lambda: count_names() > name_count)
+            assert not poll_until(lambda: cell.run("mountpoint", "show", "tree:/users/new",
+                                                   status=None).returncode != 0, 1)
+        finally:
+            restore.kill()
+    cell.resume_node("file-2")
+    cell.run("mountpoint", "show", "tree:/users/new")
 
 
 def test_accepted_loss_keeps_mount_points(cell, tmp_path):

@@ -37,5 +37,23 @@ TEST_F(SnapshotTest, VolumeWithTheMostNamedSnapshotsCanBeReleasedAndBackedUp) {
       {"backup", "run", "--repository", repository.get_path(), "--volume", volume_name_}));
 }
 
+TEST_F(SnapshotTest, BackupRoleCannotBlockReleases) {
+  run_cellfs({"user", "create", volume_name_});
+  run_cellfs({"group", "add", "system:backup", volume_name_});
+  RawClient host(issue_token(volume_name_), view_);
+  const auto set_label = [&](uint64_t snapshot_id) {
+    return host.get_error<pb::SetSnapshotLabels>(
+        "labels {{ volume_id: {} label: '{}' snapshot_id: {} }}", view_.volume_id(),
+        kUnfinishedRestoreLabel, snapshot_id);
+  };
+  // The role reaches the file server after the command has returned.
+  while (set_label(0).has_value()) run_loop_for(10ms);
+  EXPECT_EQ(set_label(take_snapshot().number()), ErrorCode::kAccessDenied);
+  EXPECT_EQ(host.get_error<pb::CloneVolumes>("volume_ids: {} labels: '{}' requires_new_labels: true",
+                                             view_.volume_id(), kUnfinishedRestoreLabel),
+            ErrorCode::kAccessDenied);
+  EXPECT_NO_THROW(run_cellfs({"volume", "release", volume_name_}));
+}
+
 }  // namespace
 }  // namespace cellfs

@@ -23,12 +23,9 @@ Result<> validate_label(std::string_view label) {
   return {};
 }
 
-// Without the operator role, a caller moves or removes only the labels that backups and restores
-// set.
+// Without the operator role, a caller moves or removes only the labels of repositories.
 Result<> check_label_role(const auth::Identity& caller, std::string_view label) {
-  if (caller.has_role(pb::ROLE_OPERATOR) || label.starts_with(kRepositoryLabelPrefix) ||
-      label == kUnfinishedRestoreLabel)
-    return {};
+  if (caller.has_role(pb::ROLE_OPERATOR) || label.starts_with(kRepositoryLabelPrefix)) return {};
   return make_error(ErrorCode::kAccessDenied, "changing snapshot '{:.64}' needs the operator role",
                     label);
 }
@@ -37,8 +34,8 @@ Result<> check_clone_role(const auth::Identity& caller, const pb::CloneVolumes::
   const std::string& prefix = request.pruned_label_prefix();
   const bool prunes_nightly = prefix == kNightlyLabelPrefix && request.retained_label_count() > 0;
   if (!prefix.empty() && !prunes_nightly) TRY(check_label_role(caller, prefix));
-  if (request.requires_new_labels()) return {};
   for (const std::string& label : request.labels()) {
+    if (request.requires_new_labels() && label != kUnfinishedRestoreLabel) continue;
     if (label != kBackupLabel && !(prunes_nightly && label.starts_with(prefix)))
       TRY(check_label_role(caller, label));
   }
@@ -195,8 +192,11 @@ Task<> set_label(Context& context, const std::string& holder, const pb::Snapshot
 ReplyTask<pb::SetSnapshotLabels> set_labels(Context& context, rpc::Call& call,
                                             pb::SetSnapshotLabels::Request request) {
   CO_TRY(check_batch_size(request.labels_size()));
-  for (const pb::SnapshotLabel& label : request.labels())
+  for (const pb::SnapshotLabel& label : request.labels()) {
+    // The nightly check finishes its own restores.
+    if (label.label() == kUnfinishedRestoreLabel && label.snapshot_id() == 0) continue;
     CO_TRY(check_label_role(call.get_identity(), label.label()));
+  }
   pb::SetSnapshotLabels::Reply reply;
   while (reply.errors_size() < request.labels_size()) reply.add_errors();
   co_await run_concurrently(request.labels_size(), kCommitConcurrency, [&](size_t index) {
