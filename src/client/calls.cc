@@ -25,6 +25,7 @@ constexpr Duration kAttemptTimeout = 60s;
 // How long after its start the server may begin an attempt of a mutation. A caller that gives up
 // waits at most this long. It doubles after each late attempt, for slow links and disks.
 constexpr Duration kInitialExecutionWindow = 2s;
+constexpr Duration kExecutionWindowPerKiB = 4ms;  // Sends the request at 2 Mbit/s.
 constexpr Duration kUnsentCallMargin = 10ms;
 constexpr Duration kWaitLogDelay = 5s;
 constexpr Duration kWaitLogInterval = 5min;
@@ -338,10 +339,11 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
   FailoverWatch failover_watch(client, volume);
   std::optional<UnansweredAttempt> unanswered;
   // A large request may take any time to send, so only its timeout limits it.
-  const bool has_execution_window =
-      call.is_mutation && (options.fences_cancelled_mutation ||
-                           call.request.ByteSizeLong() <= rpc::kMaxSmallMessageBytes);
-  Duration execution_window = kInitialExecutionWindow;
+  const size_t request_bytes = call.is_mutation ? call.request.ByteSizeLong() : 0;
+  const bool has_execution_window = call.is_mutation && (options.fences_cancelled_mutation ||
+                                                         request_bytes <= rpc::kMaxSmallMessageBytes);
+  Duration execution_window =
+      kInitialExecutionWindow + static_cast<int64_t>(request_bytes / kKiB) * kExecutionWindowPerKiB;
   TimePoint fence_time;  // No unanswered attempt with a window can begin later.
   Result<> result;
   const auto awaits_login = [&] {

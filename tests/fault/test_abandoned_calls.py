@@ -16,7 +16,6 @@ from pathlib import Path
 import pytest
 
 from support.cell import BIN_DIRECTORY, stop_process, wait_until
-from support.known_issues import check_known_issue
 from support.mount import KERNEL_VERSION, expect_errno, run_program, start_blocked_call
 from support.outages import start_outage_after_quota_check
 
@@ -467,7 +466,6 @@ def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
     assert not (mount.cache_directory / "failed-writes").exists()
 
 
-@pytest.mark.known_issue("the reset of the connection arrives behind the append", is_race=True)
 def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_error(
         client_network, start_cell, start_mount):
     cell = start_cell(location_servers=1)
@@ -491,8 +489,7 @@ def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_erro
     run_program(*enter_command, "tc", "qdisc", "delete", "dev", "eth0", "root")
     cell.write_file(f"{volume}:/barrier", b"")
     is_stored = cell.read_file(f"{volume}:/log") != b"old-"
-    with check_known_issue():
-        assert is_stored == (caller.returncode == 0)
+    assert is_stored == (caller.returncode == 0)
 
 
 def test_blocked_termination_signal_does_not_end_a_call(start_cell, start_mount):
