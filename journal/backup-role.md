@@ -9,7 +9,7 @@ repository, so whoever controlled it could destroy both copies of everything. We
 | A restore in place, with or without `--discard-current` | Needs the operator role too. The file server checks each call, so the role cannot write into an operator's restore either |
 | A restore of a volume whose disk is absent | The same. The disk may return, and a standby may be the last copy |
 | `StartJob` alone, which can end a standby's term, reassign a lost volume or end the adoption of a surviving copy | The database refuses it for such volumes, under rule version 5 |
-| `SetSnapshotLabels` | Only labels of repositories |
+| `SetSnapshotLabels` | Only labels of repositories. The role can remove `restore/unfinished`, but no longer set it, which blocked releases |
 | `CloneVolumes`, which can move any label and prune any prefix | Only `backup`, nightly and repositories' labels, and new names. At least one nightly snapshot stays |
 | Rename, purge, `accept-loss`, file calls | They were refused already |
 | `RepairVolume` | Unchanged: it takes a snapshot first, and accepts only data with the stored checksum |

@@ -15,7 +15,7 @@ Mount points are added only if the release is newer than the restored state. Oth
 older contents, so across incarnations the choice of the source also compares the snapshots' times.
 
 **Cost.** A restore in place of an older state lists the release's directories. The addition is a second step, so the restored contents have the label `restore/unfinished` until it has ended, and a release is refused meanwhile.
-`restore-files` sets no label: its mount points stay in the replaced directory.
+`restore-files` needs no label, because it adds them to its staged tree. It first did so after the exchange, and a kill in between left them only in the replaced directory.
 A recovery waits while the only copies of a newer release are silent and not retired, as it does for a standby.
 A directory that is added for a mount point has the release's ACL, less what the replaced volume had [revoked since](bugs/restore-adds-revoked-access.md).
 `volume rollback` still publishes the older mount points, which is its purpose; the read-write volume keeps the newer ones.

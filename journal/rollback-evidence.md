@@ -34,7 +34,30 @@ would overwrite its position. Automatic changes and due purges keep their former
 
 **What remains.** If no file server has seen the lost changes, the only evidence can be the log of an intact member that is down. Raft cannot merge that log with a later one, and waiting
 for it would let one dead member stop the database after each power cut. It needs two rolled-back members, and every file server down while the changes are made.
-The [independent test](independent-test-of-recovery.md) rejected this judgment, and found two more losses with evidence. All three are known issues.
+The [independent test](independent-test-of-recovery.md) rejected this judgment, and found two more losses with evidence. All three are fixed, below.
 
 **Test.** In `test_rollback_without_evidence.py`: `test_changes_outlast_a_rollback_while_their_file_server_is_down`, `test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_down`,
 `test_outdated_members_hide_no_change_of_two_rolled_back_ones`, `test_reboot_beside_a_stopped_file_server_does_not_count_as_a_loss` and `test_cell_is_unhealthy_until_members_with_former_tokens_are_enrolled_again`.
+
+## The three losses whose evidence was on a stopped server
+
+In each case, every running machine has the same inputs as after a power cut. So a design either pays after power cuts, or repairs the loss when the evidence returns.
+
+**A lost eviction: pay.** The standby's disk cannot help. Being cut off while the primary evicts it looks the same as the primary and the database losing power together. And a takeover cannot be repaired, since clients have read old data.
+So the precaution now lists the silent servers, and the database refuses a takeover from one of those until it reports or its store is retired. Treating the precaution as a vouch would have blocked every standby. This
+costs a failover only if the standby's machine stayed up (a rebooted one waits anyway), and the primary had not been replaced when a member rebooted, and has not run since. A server counts as silent only if it has never
+reported since the member's start. Otherwise a precaution that is taken late would list a primary that has just died.
+
+**A lost registration: pay in IDs.** A member also takes the precaution if it is the only one, or has seen another recover while there was no sync site. One member's reboot among intact ones still costs nothing. After a real power cut,
+some file server is usually more than 3 s behind the members, so most cells paid this already.
+
+| Rejected | Why |
+|---|---|
+| Skip IDs when a new server registers, so that the lost ones lie far ahead | Every cell would have long IDs from its first day |
+| The same, unless another file server stores that registration | Each registration would wait for a report, and a slow one would cause the skip by chance |
+
+Each member takes the precaution when it first reaches a sync site. A change through an intact member can precede that by the time of one report; only a server that the database does not list is exposed then.
+
+**A change that only a stopped member has: repair.** Raft cannot merge the logs, but it need not. The member knows from the contradiction that its state is a lost one, and the database already takes such states back from file servers.
+So the member exposes the loss, returns its records and entries, and starts again with an empty disk. That costs nothing after a power cut, unlike waiting for every member. A change that the member has
+logged, but not yet as committed, looks like any failed proposal, and is an assumption. Settings of servers, such as a drain, do not return, as after a vouch.

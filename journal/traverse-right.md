@@ -41,8 +41,7 @@ The first plan gave each student `write`. But a file counts as a submission, whi
 An independent test found that a second run changed only each member's top directory, so after `--read-only` students could still write in their subdirectories.
 It also took any directory with one member's name in it for a drop box, and replaced its ACL. The command now changes each member's tree, and recognizes a drop box by a member's ACL.
 
-Two of that test's finds are open. `--parents` also reopens siblings that were closed only at an ancestor; without memberships, the command cannot tell those from siblings that
-the user already reaches through a group. And a hard link keeps a submission writable after the closing; refusing links into a drop box would not help, since a rename can move the original name out.
+Two further finds of that test were fixed later: [a reopened sibling](bugs/passage-reopens-siblings.md), and [a hard link that changed a closed submission](bugs/hard-link-changes-submission.md).
 
 Existing `li` drop boxes are fixed too: `i` alone no longer extends to a directory that another user submitted. Giving the creator an ACL entry of their own
 instead would have outlived the removal of the class's `i` at the deadline.

@@ -20,5 +20,7 @@
 - **Fix:** it waits for an empty queue, and is then queued and sent in one step. A signal during the first wait gives `EINTR`.
 - **Cost:** it no longer shares a call with earlier writes. Not measured.
 - **Still open:** if the last of two parts fails, the kernel reports the first as written, so that must be stored, and the record must stay whole. An append through the page cache
-  has succeeded before its FSYNC arrives. An append of over 1 KiB that the network delays arrives before the reset of its connection.
+  has succeeded before its FSYNC arrives.
+- **Large appends:** one of over 1 KiB had no execution window, since it may take any time to send, and the network could deliver it before the reset of its connection. It now has one that grows by 4 ms for each KiB.
+  An interrupted append of 1 MiB can therefore take 6 s to return, and below 1.4 Mbit/s it is sent again with twice the window.
 - **Test:** `test_abandoned_calls.py::test_*synchronous_append*`.

@@ -1,0 +1,26 @@
+# A move hands its callbacks to the new server
+
+**Problem.** The kernel answers `copy_file_range`, cached `sendfile` and page faults from its own size, so a mount needs a callback on each open file at all times. A move withdrew the
+callbacks before its last rounds. From then until the mount's next check at the new server, up to 250 ms after the handoff, both servers acknowledged appends that the mount did not hear of:
+[211 of 1,417 copies](independent-test-of-the-mount.md) returned 0. A planned restart and the lapse of a standby's lease had the same gap, by reading.
+
+**Cause.** A confirmation meant "I have dropped my cache", but a mount cannot drop the kernel's size. It can only replace its callback.
+
+| Option | Verdict |
+|---|---|
+| The new server holds acknowledgements for a whole lease, as after a failover | Every move of a home in use would stop its writers for 5 s |
+| The source sends the list of leases, and clients check in at the target | A mount without open files has no reason to call the target, and the list can have thousands of sessions |
+| Break the callbacks only after the target has published its copy | A source that pauses in between renews leases that the target's hold does not cover |
+| **The source keeps its callbacks until the handoff, and breaks them then. The target serves reads at once, and acknowledges once the source reports the confirmations** | Chosen. A mount confirms only with a new callback, so the existing confirmation is the proof |
+
+The target's hold is the one of a failover, so it survives a crash of either server and ends after one lease. The move no longer has a phase in which reads of open files wait, nor
+that phase's timeout of 5 s. A target of 0.5 cannot hold, so the source waits for the confirmations before it lets that one publish.
+
+**The mount** gave up after 1 s and confirmed without a size. It now tries until its lease ends, at which point the server has stopped waiting anyway. So while a volume with an open file is
+unavailable, writers of that server's other volumes can wait up to 5 s for this mount, instead of 1 s.
+
+**A planned stop** no longer recalls the callbacks of sessions that have required one. Their lease records pass to the next process, which waits for their check-in as after a crash.
+
+**Wrong guess.** The known issue blamed the new server alone. The source acknowledged such appends too, during its rounds after the withdrawal.
+
+**Test.** `test_mount_kernel_copies.py`, and the campaign's `lost_callbacks`, which no longer accepts a former size outside a fault.
