@@ -53,7 +53,8 @@ pb::DecideMove::Request make_source_decision(const LocalVolume& local,
 // The target acknowledges changes from then on, so no client may still rely on this server.
 ReplyTask<pb::DecideMove> send_final_decision(Context& context, const pb::VolumeEntry& entry,
                                               pb::DecideMove::Request decision) {
-  if (decision.fencing_number() != 0) co_await break_callbacks(context, VolumeId{entry.id()});
+  if (decision.fencing_number() != 0 && !is_move_within_server(entry.job()))
+    co_await break_callbacks(context, VolumeId{entry.id()});
   CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
   co_return co_await target->call_until_admitted<pb::DecideMove>(
       decision, Clock::now() + kUnreachableTimeout);
@@ -108,7 +109,7 @@ class MoveSender {
     CO_TRY(co_await hand_off());
     write_block.reset();
     context_.files.resume_callbacks(local_.id);  // Also forgets the volume's holds and orphans.
-    co_await transfer_callbacks();
+    if (!is_move_within_server(entry_.job())) co_await transfer_callbacks();
     co_return {};
   }
 
