@@ -37,9 +37,10 @@ class ReopeningCheck {
     CO_TRY(co_await check_entries(parent.directory, parent.acl, auth::kLookupRight,
                                   ancestors.first(ancestors.size() - 1)));
     const auto [view, inode] = parent.directory.address;
-    CO_TRY_ASSIGN(const client::Listing listing,
-                  name_argument(co_await context_.client.list_directory(view, inode, context_.options),
-                                parent.directory.path.native()));
+    CO_TRY_ASSIGN(
+        const client::Listing listing,
+        name_argument(co_await context_.client.list_directory(view, inode, context_.options),
+                      parent.directory.path.native()));
     std::vector<Directory> siblings;
     for (const client::DirectoryEntry& entry : *listing.entries) {
       if (entry.type == pb::FILE_TYPE_DIRECTORY && entry.inode != parent.child)

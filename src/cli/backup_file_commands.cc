@@ -140,8 +140,8 @@ class RestoreFiles : public FileCommand {
     CO_TRY(co_await tool.load_servers());
     CO_TRY_ASSIGN(
         const FileRestoreReport report,
-        name_argument(co_await restore_files(context.client, tool, !restores_access_,
-                                             open_source, selection_.path, target, context.options),
+        name_argument(co_await restore_files(context.client, tool, !restores_access_, open_source,
+                                             selection_.path, target, context.options),
                       target_));
     print_result(
         {{"path", target_},

@@ -340,8 +340,9 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
   std::optional<UnansweredAttempt> unanswered;
   // A large request may take any time to send, so only its timeout limits it.
   const size_t request_bytes = call.is_mutation ? call.request.ByteSizeLong() : 0;
-  const bool has_execution_window = call.is_mutation && (options.fences_cancelled_mutation ||
-                                                         request_bytes <= rpc::kMaxSmallMessageBytes);
+  const bool has_execution_window =
+      call.is_mutation &&
+      (options.fences_cancelled_mutation || request_bytes <= rpc::kMaxSmallMessageBytes);
   Duration execution_window =
       kInitialExecutionWindow + static_cast<int64_t>(request_bytes / kKiB) * kExecutionWindowPerKiB;
   TimePoint fence_time;  // No unanswered attempt with a window can begin later.

@@ -7,8 +7,8 @@
 namespace cellfs::location {
 
 // Waits until the sync site turns out to lack a change of `replica`. The member then returns its
-// users, groups, keys and volume entries as file servers do after a vouch, sets its files aside, and
-// exits, so that its next process fetches the database. The files of another cell stay.
+// users, groups, keys and volume entries as file servers do after a vouch, sets its files aside,
+// and exits, so that its next process fetches the database. The files of another cell stay.
 Task<> repair_divergence(Replica& replica, const DataDirectory& directory, std::string name,
                          rpc::Credentials credentials, auth::RecordAuthenticator authenticator);
 

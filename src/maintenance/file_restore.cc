@@ -157,7 +157,9 @@ Task<Result<>> check_target(client::Client& client, client::EntryAddress target,
 
 // Returns the volume's entry, or nothing if `target` does not exist.
 Task<Result<std::optional<pb::VolumeEntry>>> read_mount_points(client::Client& client, Tool& tool,
-    client::EntryAddress target, ReleasedMountPoints& mount_points, client::CallOptions options) {
+                                                               client::EntryAddress target,
+                                                               ReleasedMountPoints& mount_points,
+                                                               client::CallOptions options) {
   const auto existing = co_await client::get_entry_status(client, target, options);
   if (!existing && existing.error().code == ErrorCode::kNotFound) co_return std::nullopt;
   CO_TRY(existing);
@@ -200,9 +202,9 @@ Task<Result<std::string>> publish_tree(client::Client& client, std::string stagi
 
 }  // namespace
 
-Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool, bool keeps_revocations,
-                                              SourceOpener open_source, std::string volume_path,
-                                              client::EntryAddress target,
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool,
+                                              bool keeps_revocations, SourceOpener open_source,
+                                              std::string volume_path, client::EntryAddress target,
                                               client::CallOptions options) {
   CO_TRY_ASSIGN(DumpTree tree, read_dump_tree(open_source, volume_path));
   CO_TRY_ASSIGN(const uint64_t top_inode, find_dump_inode(tree, volume_path));
@@ -215,7 +217,8 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool
   CO_TRY_ASSIGN(const auto first_record, source->read_record());
   const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
   const auto fetch_current_restrictions = [&] {
-    return find_restrictions(keeps_revocations ? &tool : nullptr, dump, tree, volume_path, target.directory);
+    return find_restrictions(keeps_revocations ? &tool : nullptr, dump, tree, volume_path,
+                             target.directory);
   };
   CO_TRY_ASSIGN(const Restrictions restrictions, co_await fetch_current_restrictions());
   FileRestoreReport report{.restricted_count = restrictions.size()};
@@ -240,7 +243,8 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool
   }
   if (!volume) report.mount_point_status = std::unexpected(volume.error());
   if (volume && *volume) {
-    if (keeps_revocations) report.mount_point_status = co_await mount_points.apply_revocations(**volume);
+    if (keeps_revocations)
+      report.mount_point_status = co_await mount_points.apply_revocations(**volume);
     if (report.mount_point_status)
       report.mount_point_status = co_await mount_points.add_to_volume(**volume, staging_name);
   }

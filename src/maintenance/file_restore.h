@@ -19,9 +19,9 @@ struct FileRestoreReport {
 // attributes and hard links. It appears whole. Blocks the client's loop while it reads the dump.
 // If it replaces a directory, it has that directory's mount points from a newer release. With
 // `keeps_revocations`, it gives no access that the dump's volume has revoked since.
-Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool, bool keeps_revocations,
-                                              SourceOpener open_source, std::string volume_path,
-                                              client::EntryAddress target,
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool& tool,
+                                              bool keeps_revocations, SourceOpener open_source,
+                                              std::string volume_path, client::EntryAddress target,
                                               client::CallOptions options);
 
 }  // namespace cellfs::maintenance

@@ -211,7 +211,8 @@ Task<Result<>> ReleasedMountPoints::apply_revocations(const pb::VolumeEntry& ent
   co_return {};
 }
 
-Task<Result<uint64_t>> ReleasedMountPoints::merge_release(const pb::VolumeEntry& entry, std::string staging_name) {
+Task<Result<uint64_t>> ReleasedMountPoints::merge_release(const pb::VolumeEntry& entry,
+                                                          std::string staging_name) {
   CO_TRY(co_await read_release(entry));
   if (is_empty()) co_return 0;
   std::vector<ReleasedNode> nodes = top_.name.empty() ? root_.children : std::vector(1, root_);
@@ -221,7 +222,8 @@ Task<Result<uint64_t>> ReleasedMountPoints::merge_release(const pb::VolumeEntry&
                                      std::move(nodes));
 }
 
-Task<Result<>> ReleasedMountPoints::add_to_volume(const pb::VolumeEntry& entry, std::string staging_name) {
+Task<Result<>> ReleasedMountPoints::add_to_volume(const pb::VolumeEntry& entry,
+                                                  std::string staging_name) {
   const Result<uint64_t> added_count = co_await merge_release(entry, std::move(staging_name));
   if (!added_count) {
     co_return make_error(ErrorCode::kOutcomeUnknown,

@@ -9,7 +9,7 @@ import uuid
 
 import pytest
 
-from support.cell import poll_until, wait_until
+from support.cell import wait_until
 from support.identity import create_user
 from support.volumes import (create_pair, replace_disk, show_volume, wait_for_standby,
                              wait_for_state)

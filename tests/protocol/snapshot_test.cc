@@ -49,9 +49,10 @@ TEST_F(SnapshotTest, BackupRoleCannotBlockReleases) {
   // The role reaches the file server after the command has returned.
   while (set_label(0).has_value()) run_loop_for(10ms);
   EXPECT_EQ(set_label(take_snapshot().number()), ErrorCode::kAccessDenied);
-  EXPECT_EQ(host.get_error<pb::CloneVolumes>("volume_ids: {} labels: '{}' requires_new_labels: true",
-                                             view_.volume_id(), kUnfinishedRestoreLabel),
-            ErrorCode::kAccessDenied);
+  EXPECT_EQ(
+      host.get_error<pb::CloneVolumes>("volume_ids: {} labels: '{}' requires_new_labels: true",
+                                       view_.volume_id(), kUnfinishedRestoreLabel),
+      ErrorCode::kAccessDenied);
   EXPECT_NO_THROW(run_cellfs({"volume", "release", volume_name_}));
 }
 

@@ -53,7 +53,8 @@ class FileService {
   void resume_callbacks(VolumeId volume, bool restarts_holds = true);
   // Prepares a planned stop, so that the next process need not hold acknowledgements: ends all
   // callbacks on read-write volumes and grants no more. Blocks until every client has confirmed
-  // that or lost its lease. Calls are still served. See Session::recall_callbacks for the exception.
+  // that or lost its lease. Calls are still served. See Session::recall_callbacks for the
+  // exception.
   void recall_callbacks();
   // When every lease of an earlier process has ended, even one of which no record remains.
   TimePoint get_inherited_lease_end() const;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
-constexpr Duration kMaxEvictionDuration = 2s;    // While writes wait.
+constexpr Duration kMaxEvictionDuration = 2s;  // While writes wait.
 constexpr int kMaxHandoffAttemptCount = 10;
 
 Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,

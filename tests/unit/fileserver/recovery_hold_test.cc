@@ -1,5 +1,6 @@
 #include "fileserver/calls/recovery_hold.h"
 
+#include "fileserver/calls/session_table.h"
 #include "support/testing.h"
 
 namespace cellfs::fileserver {
@@ -28,6 +29,39 @@ TEST(RecoveryHold, ReleasesAVolumeWhenItsHoldersHaveCheckedInOrExpired) {
   hold.check_in(kFirst);
   EXPECT_TRUE(is_released);
   EXPECT_TRUE(hold.hold_until_expiry(nullptr, kNow + 1s));
+}
+
+TEST(RecoveryHold, EndOfAnotherServersLeasesKeepsTheOtherLeases) {
+  RecoveryHold hold;
+  for (const VolumeId volume : {VolumeId{1}, VolumeId{2}, VolumeId{3}})
+    hold.add_lease({.volumes = std::vector{volume}, .expiry = kNow + kLease});
+  hold.add_lease({kFirst, std::vector{VolumeId{2}}, kNow + kLease});
+  hold.end_server_leases(VolumeId{1});
+  hold.end_server_leases(VolumeId{2});
+  EXPECT_FALSE(hold.hold_for_volume(VolumeId{1}, nullptr, kNow));
+  EXPECT_TRUE(hold.hold_for_volume(VolumeId{2}, nullptr, kNow));
+  EXPECT_TRUE(hold.hold_for_volume(VolumeId{3}, nullptr, kNow));
+}
+
+TEST(LeaseRecordTable, PlannedStopPassesOnOnlyTheLeasesOfRequiredCallbacks) {
+  std::array<LeaseRecord, 2> file;
+  LeaseRecordTable records(file, kLease, kNow);
+  SessionTable sessions(kLease, /*first_epoch=*/1, &records);
+  for (const LeaseHolder& holder : {kFirst, kSecond}) {
+    const auto session = sessions.open_session({holder.session, holder.user}, kNow);
+    session->begin_call(VolumeId{1}, kNow);
+    session->add_volume_callback(VolumeId{1}, kNow);
+    if (holder == kFirst) session->mark_callback_required();
+  }
+  sessions.start_recall(kNow);
+  EXPECT_FALSE(sessions.is_recall_complete(kNow));
+  sessions.find_session({kSecond.session, kSecond.user})->surrender_lease();
+  EXPECT_TRUE(sessions.is_recall_complete(kNow));
+  sessions.finish_recall();
+
+  const LeaseRecordTable next_process(file, kLease, kNow);
+  ASSERT_EQ(next_process.get_inherited_leases().size(), 1);
+  EXPECT_EQ(next_process.get_inherited_leases()[0].holder->session, kFirst.session);
 }
 
 TEST(LeaseRecordTable, ARecordWithTooManyVolumesCoversAllAndSurvivesTwoCrashes) {
