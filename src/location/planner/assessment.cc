@@ -25,13 +25,27 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   assessment.is_away_from_home = entry.home_server() == standby.name && standby.is_running() &&
                                  !standby.is_draining && !assessment.has_slow_standby &&
                                  !assessment.has_full_standby;
-  assessment.has_step_in_progress =
-      !entry.next_standby_server().empty() || entry.job().is_handover();
+  assessment.has_next_standby = !entry.next_standby_server().empty();
+  assessment.has_handover = entry.job().is_handover();
 }
 
-void add_to_sample(pb::VolumeSample& sample, const pb::VolumeEntry& entry) {
-  sample.set_count(sample.count() + 1);
-  if (sample.names_size() < kMaxSampleSize) sample.add_names(entry.name());
+size_t find_silent_former_index(const CellView& cell, const pb::VolumeEntry& entry) {
+  const pb::StandbyEntry& former = entry.former_standby();
+  const ServerView& server = cell.get_server(former.server());
+  const bool can_return = entry.has_standby() && former.was_silent() &&
+                          server.find_partition(former.store_id()) != nullptr;
+  return can_return ? server.index : kNoServerIndex;
+}
+
+// Erased volumes are among them.
+std::set<uint64_t> list_changed_ids(const Database& database, uint64_t after_generation) {
+  std::set<uint64_t> changed_ids;
+  for (const auto& [server, feed] : database.volumes.get_feeds()) {
+    const auto& ids = feed.ids_by_generation;
+    for (auto position = ids.upper_bound(after_generation); position != ids.end(); ++position)
+      changed_ids.insert(position->second);
+  }
+  return changed_ids;
 }
 
 }  // namespace
@@ -52,49 +66,69 @@ Assessment assess_volume(const CellView& cell, const pb::VolumeEntry& entry) {
   return assessment;
 }
 
-std::vector<AssessedVolume> DeviationIndex::list_deviations(const Database& database,
-                                                            const CellView& cell) {
-  std::vector<AssessedVolume> volumes;
+AssessedVolume::AssessedVolume(const CellView& cell, const pb::VolumeEntry& entry,
+                               Assessment assessment)
+    : id(entry.id()),
+      primary_index(cell.get_server(entry.server()).index),
+      standby_index(cell.get_server(entry.standby().server()).index),
+      next_standby_index(cell.get_server(entry.next_standby_server()).index),
+      silent_former_index(find_silent_former_index(cell, entry)),
+      assessment(assessment),
+      has_job(entry.has_job()),
+      has_settled_location(entry.exported_incarnation() == 0 &&
+                           (!has_job || entry.job().kind() == pb::JOB_KIND_RELEASE)),
+      has_working_primary(has_settled_location &&
+                          cell.get_server(primary_index).is_serving(entry.store_id())),
+      has_working_standby(cell.get_server(standby_index).is_serving(entry.standby().store_id())),
+      was_ever_in_sync(entry.standby().store_id() != 0) {}
+
+const std::vector<AssessedVolume>& DeviationIndex::list_deviations(const Database& database,
+                                                                   const CellView& cell) {
   const auto examine = [&](const pb::VolumeEntry& entry) {
     const Assessment assessment = assess_volume(cell, entry);
-    if (assessment != Assessment()) volumes.push_back({&entry, assessment});
+    if (assessment != Assessment()) volumes_.emplace_back(cell, entry, assessment);
   };
   const uint64_t fingerprint = cell.compute_fingerprint();
   const uint64_t generation = std::exchange(generation_, database.counters.generation());
   if (fingerprint != fingerprint_ || database.counters.cell_incarnation() != cell_incarnation_) {
     fingerprint_ = fingerprint;
     cell_incarnation_ = database.counters.cell_incarnation();
+    volumes_.clear();
     for (const auto& [id, entry] : database.volumes.get_entries()) examine(entry);
-  } else {
-    std::set<uint64_t> changed_ids;
-    for (const auto& [server, feed] : database.volumes.get_feeds()) {
-      const auto& ids = feed.ids_by_generation;
-      for (auto position = ids.upper_bound(generation); position != ids.end(); ++position)
-        changed_ids.insert(position->second);
-    }
-    std::vector<uint64_t> ids;
-    std::ranges::set_union(ids_, changed_ids, std::back_inserter(ids));
-    for (const uint64_t id : ids) {
-      if (const pb::VolumeEntry* entry = database.volumes.find_by_id(id)) examine(*entry);
-    }
+    return volumes_;
   }
-  ids_.clear();
-  for (const AssessedVolume& volume : volumes) ids_.push_back(volume.entry->id());
-  return volumes;
+  if (generation == generation_) return volumes_;
+  const std::vector<AssessedVolume> previous = std::exchange(volumes_, {});
+  volumes_.reserve(previous.size());
+  auto unchanged = previous.begin();
+  for (const uint64_t id : list_changed_ids(database, generation)) {
+    for (; unchanged != previous.end() && unchanged->id <= id; ++unchanged) {
+      if (unchanged->id != id) volumes_.push_back(*unchanged);
+    }
+    if (const pb::VolumeEntry* entry = database.volumes.find_by_id(id)) examine(*entry);
+  }
+  volumes_.insert(volumes_.end(), unchanged, previous.end());
+  return volumes_;
 }
 
-pb::ProtectionStatus summarize_protection(const CellView& cell,
+pb::ProtectionStatus summarize_protection(const Database& database,
                                           const std::vector<AssessedVolume>& volumes) {
   pb::ProtectionStatus status;
-  status.set_enforces_standbys(cell.enforces_standbys());
-  for (const auto& [entry, assessment] : volumes) {
-    if (assessment.lacks_standby) add_to_sample(*status.mutable_without_standby(), *entry);
-    if (assessment.is_out_of_sync) add_to_sample(*status.mutable_out_of_sync(), *entry);
-    if (assessment.is_in_one_zone) add_to_sample(*status.mutable_in_one_zone(), *entry);
+  status.set_enforces_standbys(database.counters.enforces_standbys());
+  for (const AssessedVolume& volume : volumes) {
+    const auto add_to_sample = [&](pb::VolumeSample* sample) {
+      sample->set_count(sample->count() + 1);
+      if (sample->names_size() < kMaxSampleSize)
+        sample->add_names(database.volumes.find_by_id(volume.id)->name());
+    };
+    const Assessment& assessment = volume.assessment;
+    if (assessment.lacks_standby) add_to_sample(status.mutable_without_standby());
+    if (assessment.is_out_of_sync) add_to_sample(status.mutable_out_of_sync());
+    if (assessment.is_in_one_zone) add_to_sample(status.mutable_in_one_zone());
     if (assessment.has_slow_primary || assessment.has_slow_standby)
-      add_to_sample(*status.mutable_on_slow_hardware(), *entry);
-    if (assessment.has_silent_replica) add_to_sample(*status.mutable_with_lost_replica(), *entry);
-    if (assessment.is_away_from_home) add_to_sample(*status.mutable_away_from_home(), *entry);
+      add_to_sample(status.mutable_on_slow_hardware());
+    if (assessment.has_silent_replica) add_to_sample(status.mutable_with_lost_replica());
+    if (assessment.is_away_from_home) add_to_sample(status.mutable_away_from_home());
   }
   return status;
 }

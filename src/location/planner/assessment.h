@@ -22,30 +22,47 @@ struct Assessment {
   bool is_away_from_home = false;
   bool has_silent_replica = false;
   bool has_replica_replacement = false;
-  bool has_step_in_progress = false;  // A next standby or a handover.
+  bool has_next_standby = false;
+  bool has_handover = false;
 };
 
 Assessment assess_volume(const CellView& cell, const pb::VolumeEntry& entry);
 
+// Has what a round needs to count or skip the volume, because reading every deviating entry takes
+// 200 ms after the loss of a zone with 300,000 volumes.
 struct AssessedVolume {
-  const pb::VolumeEntry* entry = nullptr;
+  AssessedVolume(const CellView& cell, const pb::VolumeEntry& entry, Assessment assessment);
+  bool operator==(const AssessedVolume&) const = default;
+
+  uint64_t id;
+  // These are values of ServerView::index.
+  uint16_t primary_index;
+  uint16_t standby_index;
+  uint16_t next_standby_index;
+  uint16_t silent_former_index;  // Of a former standby that was_silent and still has its disk.
   Assessment assessment;
+  bool has_job;
+  bool has_settled_location;  // No job other than a release decides where its copies go.
+  bool has_working_primary;   // Only that can replace a copy that a step gives up.
+  bool has_working_standby;
+  bool was_ever_in_sync;  // The standby then catches up by difference.
 };
 
-// Finds the deviating volumes without a scan of the database, unless a server's condition changes.
+// Assesses only the entries that have changed, unless a server's condition has.
 class DeviationIndex {
  public:
-  // In order of ID. The entries are valid until the database changes.
-  std::vector<AssessedVolume> list_deviations(const Database& database, const CellView& cell);
+  // In order of ID.
+  const std::vector<AssessedVolume>& list_deviations(const Database& database,
+                                                     const CellView& cell);
 
  private:
-  std::vector<uint64_t> ids_;
+  std::vector<AssessedVolume> volumes_;
   uint64_t fingerprint_ = 0;
   uint64_t cell_incarnation_ = 0;
   uint64_t generation_ = 0;
 };
 
-pb::ProtectionStatus summarize_protection(const CellView& cell,
+pb::ProtectionStatus summarize_protection(const Database& database,
                                           const std::vector<AssessedVolume>& volumes);
 
 }  // namespace cellfs::location

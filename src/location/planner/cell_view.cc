@@ -40,9 +40,8 @@ CellView::CellView(std::vector<ServerView> servers, bool enforces_standbys)
 }
 
 const ServerView& CellView::get_server(std::string_view name) const {
-  static const ServerView kUnknownServer;
   const auto position = servers_by_name_.find(name);
-  return position == servers_by_name_.end() ? kUnknownServer : *position->second;
+  return position == servers_by_name_.end() ? unknown_server_ : *position->second;
 }
 
 uint64_t CellView::compute_fingerprint() const {
@@ -52,7 +51,6 @@ uint64_t CellView::compute_fingerprint() const {
                                          server.state == ServerState::kStopping,
                                          server.is_draining, server.has_slow_link));
     for (const PartitionView& partition : server.partitions) {
-      if (partition.is_slow || partition.is_full)
         boost::hash_combine(hash,
                             std::tuple(partition.store_id, partition.is_slow, partition.is_full));
     }

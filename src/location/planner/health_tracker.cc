@@ -83,14 +83,12 @@ ServerView HealthTracker::observe_server(const Observation& observation,
                     .zone = entry.zone(),
                     .is_draining = entry.is_draining(),
                     .has_slow_link = entry.has_slow_link(),
-                    // Without a report, assume the choice that gives up no copy.
-                    .fills_next_standby = load == nullptr || load->report.fills_next_standby(),
                     .partitions = list_partitions(entry, load)};
-  if (load) server.fills.assign(load->report.fills().begin(), load->report.fills().end());
+  if (load) server.report = &load->report;
   server.state = judge_state(observation, entry,
                              !observation.is_silent(entry.name()) && !server.partitions.empty());
   ServerRecord& record = records_[entry.name()];
-  server.has_settled = record.running_duration >= kLossTimeout;
+  server.has_settled = record.running_duration >= kFillFailureTimeout;
   for (PartitionView& partition : server.partitions) {
     Duration& duration = record.stores[partition.store_id].full_duration;
     const uint64_t percent =

@@ -13,8 +13,10 @@
 
 namespace cellfs::location {
 
-// With the 2.5 s until a server counts as silent, a rebuild starts within 15 s.
-inline constexpr Duration kLossTimeout = 10s;
+// A server counts as silent after 2.5 to 4 s, and an election can take 2 s. So a rebuild starts
+// within 15 s.
+inline constexpr Duration kLossTimeout = 8s;
+inline constexpr Duration kFillFailureTimeout = 10s;
 inline constexpr Duration kPlannedStopTimeout = 30min;
 
 class HealthTracker {

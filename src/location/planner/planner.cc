@@ -16,12 +16,6 @@ constexpr uint64_t kMaxReliefTargetPercent = 80;
 // Their sizes are unknown and their space returns late, so more could empty the disk needlessly.
 constexpr size_t kMaxReliefCount = 4;
 
-// Jobs other than a release decide themselves where the volume's copies go.
-bool has_settled_location(const pb::VolumeEntry& entry) {
-  return entry.exported_incarnation() == 0 &&
-         (!entry.has_job() || entry.job().kind() == pb::JOB_KIND_RELEASE);
-}
-
 bool needs_other_standby(const Assessment& assessment) {
   return assessment.has_slow_standby || assessment.has_draining_standby ||
          assessment.is_in_one_zone || assessment.has_full_standby;
@@ -29,45 +23,41 @@ bool needs_other_standby(const Assessment& assessment) {
 
 class Round {
  public:
-  Round(const CellView& cell, const AttemptHistory& history, TimePoint now)
-      : cell_(cell), history_(history), now_(now), chooser_(cell, history) {
+  Round(const Database& database, const CellView& cell, const AttemptHistory& history,
+        TimePoint now)
+      : database_(database),
+        cell_(cell),
+        history_(history),
+        now_(now),
+        chooser_(cell, history),
+        work_(cell.get_servers().size()) {
     for (const ServerView& server : cell.get_servers()) {
-      for (const pb::FillReport& fill : server.fills) fills_[{&server, fill.volume_id()}] = &fill;
+      if (!server.report) continue;
+      for (const pb::FillReport& fill : server.report->fills())
+        fills_[{server.index, fill.volume_id()}] = &fill;
     }
   }
 
-  Plan plan_steps(const std::vector<AssessedVolume>& all_volumes) && {
-    std::vector<Volume> volumes;
-    for (const auto& [entry, assessment] : all_volumes) {
-      const Volume volume{*entry, assessment, cell_.get_server(entry->server()),
-                          cell_.get_server(entry->standby().server())};
-      count_work_in_progress(volume);
-      volumes.push_back(volume);
-    }
-    for (const auto plan_step : {&Round::plan_handover, &Round::plan_rebuild,
-                                 &Round::plan_replica_step, &Round::plan_relocation}) {
-      for (Volume& volume : volumes) {
-        if (plan_.steps.size() == kMaxStepCount) return std::move(plan_);
-        if (!volume.has_step) (this->*plan_step)(volume);
+  Plan plan_steps(const std::vector<AssessedVolume>& volumes) && {
+    for (const AssessedVolume& volume : volumes) count_work_in_progress(volume);
+    std::vector<bool> has_step(volumes.size());
+    const auto plan_each = [&]<void (Round::*kPlanStep)(const AssessedVolume&)> {
+      for (size_t index = 0; index < volumes.size() && plan_.steps.size() < kMaxStepCount; ++index) {
+        if (has_step[index]) continue;
+        const size_t step_count = plan_.steps.size();
+        (this->*kPlanStep)(volumes[index]);
+        if (plan_.steps.size() > step_count) has_step[index] = true;
       }
-    }
+    };
+    plan_each.operator()<&Round::plan_handover>();
+    plan_each.operator()<&Round::plan_rebuild>();
+    plan_each.operator()<&Round::plan_replica_step>();
+    plan_each.operator()<&Round::plan_relocation>();
     return std::move(plan_);
   }
 
  private:
-  struct Volume {
-    // Only an intact primary can replace the copy that a step gives up.
-    bool has_working_primary() const {
-      return primary.is_running() && primary.find_partition(entry.store_id()) != nullptr &&
-             has_settled_location(entry);
-    }
-
-    const pb::VolumeEntry& entry;
-    Assessment assessment;
-    const ServerView& primary;
-    const ServerView& standby;
-    bool has_step = false;
-  };
+  using Search = std::tuple<uint16_t, uint16_t, bool, uint64_t>;
 
   struct Work {
     size_t fill_count = 0;  // That the server sends.
@@ -75,158 +65,163 @@ class Round {
     size_t relief_count = 0;  // Standbys that are leaving its full partitions.
   };
 
-  const pb::FillReport* find_fill(const Volume& volume) const {
-    const auto position = fills_.find({&volume.primary, volume.entry.id()});
-    return position == fills_.end() ? nullptr : position->second;
+  const pb::VolumeEntry& get_entry(const AssessedVolume& volume) const {
+    return *database_.volumes.find_by_id(volume.id);
   }
 
-  uint64_t get_stored_bytes(const Volume& volume) const {
-    const pb::FillReport* fill = find_fill(volume);
-    return fill ? fill->stored_bytes() : 0;
+  const pb::FillReport& get_fill(const AssessedVolume& volume) const {
+    const auto position = fills_.find({volume.primary_index, volume.id});
+    return position == fills_.end() ? pb::FillReport::default_instance() : *position->second;
   }
 
-  bool is_fill_failing(const Volume& volume, const ServerView& target) const {
-    const pb::FillReport* fill = find_fill(volume);
-    return fill != nullptr && fill->target_server() == target.name && target.has_settled &&
-           fill->failure_ms() * 1ms >= kLossTimeout;
+  static bool is_failing(const pb::FillReport& fill, const ServerView& target) {
+    return fill.failure_ms() * 1ms >= kFillFailureTimeout && target.has_settled &&
+           fill.target_server() == target.name;
   }
 
-  void count_work_in_progress(const Volume& volume) {
-    const pb::VolumeEntry& entry = volume.entry;
-    if (entry.job().is_handover()) ++work_[&volume.primary].handover_count;
-    const bool has_next = !entry.next_standby_server().empty();
+  void count_work_in_progress(const AssessedVolume& volume) {
+    const Assessment& assessment = volume.assessment;
+    if (assessment.has_handover && volume.primary_index != kNoServerIndex)
+      ++work_[volume.primary_index].handover_count;
+    const bool has_next = assessment.has_next_standby;
     const ServerView& target =
-        has_next ? cell_.get_server(entry.next_standby_server()) : volume.standby;
-    if (!(has_next || volume.assessment.is_out_of_sync) || !target.is_running() ||
-        !volume.has_working_primary()) {
+        cell_.get_server(has_next ? volume.next_standby_index : volume.standby_index);
+    if (!(has_next || assessment.is_out_of_sync) || !target.is_running() ||
+        !volume.has_working_primary) {
       return;
     }
+    const pb::FillReport& fill = get_fill(volume);
     // Fills that fail must not keep the others waiting.
-    if (is_fill_failing(volume, target)) return;
-    ++work_[&volume.primary].fill_count;
-    const bool is_full_copy = has_next || entry.standby().store_id() == 0;
-    chooser_.add_incoming_copy(target, is_full_copy ? get_stored_bytes(volume) : 0);
-    if (has_next && volume.assessment.has_full_standby) ++work_[&volume.standby].relief_count;
+    if (is_failing(fill, target)) return;
+    ++work_[volume.primary_index].fill_count;
+    const bool is_full_copy = has_next || !volume.was_ever_in_sync;
+    chooser_.add_incoming_copy(target, is_full_copy ? fill.stored_bytes() : 0);
+    if (has_next && assessment.has_full_standby) ++work_[volume.standby_index].relief_count;
   }
 
-  pb::PlanStep& add_step(Volume& volume, pb::PlanStepKind kind, const std::string& server) {
-    volume.has_step = true;
+  pb::PlanStep& add_step(const AssessedVolume& volume, pb::PlanStepKind kind,
+                         const std::string& server) {
     pb::PlanStep& step = plan_.steps.emplace_back();
-    step.set_volume_id(volume.entry.id());
-    step.set_expected_generation(volume.entry.generation());
+    step.set_volume_id(volume.id);
+    step.set_expected_generation(get_entry(volume).generation());
     step.set_kind(kind);
     step.set_server(server);
     return step;
   }
 
-  void plan_handover(Volume& volume) {
-    const auto& [entry, assessment, primary, standby, has_step] = volume;
+  void plan_handover(const AssessedVolume& volume) {
+    const Assessment& assessment = volume.assessment;
     const bool is_elective = assessment.is_away_from_home ||
                              (assessment.has_slow_primary && !assessment.has_slow_standby &&
                               !assessment.has_draining_standby);
-    const bool is_due = assessment.has_stopping_primary
-                            ? standby.is_running()
-                            : is_elective && primary.is_running() &&
-                                  standby.state == ServerState::kStable;
-    if (!is_due || assessment.is_out_of_sync || entry.has_job() || !has_settled_location(entry) ||
-        !standby.find_partition(entry.standby().store_id()) ||
-        work_[&primary].handover_count >= kMaxHandoverCount ||
-        !history_.may_hand_over(entry.id(), primary.name, now_)) {
+    if (!(is_elective || assessment.has_stopping_primary) || assessment.is_out_of_sync ||
+        volume.has_job || !volume.has_settled_location || !volume.has_working_standby) {
       return;
     }
-    ++work_[&primary].handover_count;
+    const ServerView& primary = cell_.get_server(volume.primary_index);
+    const bool is_standby_stable =
+        cell_.get_server(volume.standby_index).state == ServerState::kStable;
+    if (!(assessment.has_stopping_primary || (primary.is_running() && is_standby_stable)) ||
+        work_[primary.index].handover_count >= kMaxHandoverCount ||
+        !history_.may_hand_over(volume.id, primary.name, now_)) {
+      return;
+    }
+    ++work_[primary.index].handover_count;
     add_step(volume, pb::PLAN_STEP_KIND_HAND_OVER, primary.name);
   }
 
-  // A returned server catches up by difference, which ends sooner than the new standby's full copy.
-  bool can_reinstate_former_standby(const pb::VolumeEntry& entry) const {
-    if (!entry.former_standby().was_silent()) return false;
-    const ServerView& former = cell_.get_server(entry.former_standby().server());
-    return former.state == ServerState::kStable && former.accepts_copies() &&
-           former.find_partition(entry.former_standby().store_id()) != nullptr;
-  }
-
   // The primaries order and pace the fills, so every unprotected volume gets its target at once.
-  void plan_rebuild(Volume& volume) {
-    const auto& [entry, assessment, primary, standby, has_step] = volume;
-    if (!(assessment.lacks_standby || assessment.is_out_of_sync) || !volume.has_working_primary())
-      return;
-    if (entry.has_standby() && can_reinstate_former_standby(entry)) {
-      add_step(volume, pb::PLAN_STEP_KIND_ASSIGN_STANDBY, entry.former_standby().server());
+  void plan_rebuild(const AssessedVolume& volume) {
+    if (!(volume.assessment.lacks_standby || volume.assessment.is_out_of_sync) ||
+        !volume.has_working_primary) {
       return;
     }
-    const bool is_failing =
-        is_fill_failing(volume, standby) && history_.may_retry_fill(entry.id(), now_);
-    // One that has a copy catches up first, which protects the volume soonest.
-    const bool is_misplaced =
-        entry.standby().store_id() == 0 && standby.is_running() && !standby.accepts_copies();
-    if (standby.state != ServerState::kLost && !is_failing && !is_misplaced) return;
-    const ServerView* target = choose_standby_server(volume, {get_stored_bytes(volume)});
+    // A returned server catches up by difference, which ends sooner than a full copy.
+    const ServerView& former = cell_.get_server(volume.silent_former_index);
+    if (former.state == ServerState::kStable && former.accepts_copies()) {
+      add_step(volume, pb::PLAN_STEP_KIND_ASSIGN_STANDBY, former.name);
+      return;
+    }
+    const ServerView& standby = cell_.get_server(volume.standby_index);
+    if (standby.state == ServerState::kSilent || standby.state == ServerState::kStopping) return;
+    const pb::FillReport& fill = get_fill(volume);
+    const bool has_failed = is_failing(fill, standby) && history_.may_retry_fill(volume.id, now_);
+    // A misplaced one that has a copy catches up first, which protects the volume soonest.
+    if (standby.is_running() && !has_failed &&
+        (volume.was_ever_in_sync || standby.accepts_copies())) {
+      return;
+    }
+    const ServerView* target = choose_standby_server(volume, {fill.stored_bytes()});
     if (!target) return;
-    if (is_failing) plan_.failed_fills.emplace_back(entry.id(), standby.name);
+    if (has_failed) plan_.failed_fills.emplace_back(volume.id, standby.name);
     add_step(volume, pb::PLAN_STEP_KIND_ASSIGN_STANDBY, target->name);
   }
 
   // Remembers a search that found nothing, because it would fail for most volumes of that pair.
-  const ServerView* choose_standby_server(const Volume& volume,
+  const ServerView* choose_standby_server(const AssessedVolume& volume,
                                           const CopyRequirements& requirements) {
-    const auto search = std::tuple(&volume.primary, &volume.standby, requirements.needs_other_zone,
-                                   requirements.max_used_percent.value_or(0));
+    const Search search(volume.primary_index, volume.standby_index, requirements.needs_other_zone,
+                        requirements.max_used_percent.value_or(0));
     if (failed_searches_.contains(search)) return nullptr;
-    const ServerView* target = chooser_.choose_standby_server(volume.entry, requirements);
-    if (target) ++work_[&volume.primary].fill_count;
-    if (!target && requirements.byte_count == 0 && !history_.has_failed_fills(volume.entry.id()))
+    const ServerView* target =
+        chooser_.choose_standby_server(volume.id, cell_.get_server(volume.primary_index),
+                                       cell_.get_server(volume.standby_index), requirements);
+    if (target) ++work_[volume.primary_index].fill_count;
+    if (!target && requirements.byte_count == 0 && !history_.has_failed_fills(volume.id))
       failed_searches_.insert(search);
     return target;
   }
 
   // Replaces a standby that is in sync. It stays until its successor has a copy.
-  void plan_relocation(Volume& volume) {
-    const auto& [entry, assessment, primary, standby, has_step] = volume;
-    if (!entry.next_standby_server().empty()) return review_next_standby(volume);
+  void plan_relocation(const AssessedVolume& volume) {
+    const Assessment& assessment = volume.assessment;
+    if (assessment.has_next_standby) return review_next_standby(volume);
     if (!needs_other_standby(assessment) || assessment.is_out_of_sync ||
-        !volume.has_working_primary() || work_[&primary].fill_count >= kMaxElectiveFillCount) {
+        !volume.has_working_primary ||
+        work_[volume.primary_index].fill_count >= kMaxElectiveFillCount) {
       return;
     }
     const bool must_leave = assessment.has_slow_standby || assessment.has_draining_standby;
     // That exchange of roles comes first, and leaves the standby where the primary is now.
     if (!must_leave && assessment.has_slow_primary) return;
     const bool is_relief = !must_leave && !assessment.is_in_one_zone;
-    if (is_relief && work_[&standby].relief_count >= kMaxReliefCount) return;
+    if (is_relief && work_[volume.standby_index].relief_count >= kMaxReliefCount) return;
     const ServerView* target = choose_standby_server(
         volume,
         {.max_used_percent = is_relief ? kMaxReliefTargetPercent : client::kNearlyFullPercent,
          .needs_other_zone = !must_leave && cell_.spans_zones()});
     if (!target) return;
-    work_[&standby].relief_count += assessment.has_full_standby ? 1 : 0;
-    const bool can_fill_first = primary.fills_next_standby && target->fills_next_standby;
+    if (assessment.has_full_standby) ++work_[volume.standby_index].relief_count;
+    const bool can_fill_first =
+        cell_.get_server(volume.primary_index).fills_next_standby() && target->fills_next_standby();
     add_step(volume,
              can_fill_first ? pb::PLAN_STEP_KIND_SET_NEXT_STANDBY
                             : pb::PLAN_STEP_KIND_ASSIGN_STANDBY,
              target->name);
   }
 
-  void review_next_standby(Volume& volume) {
-    const ServerView& next = cell_.get_server(volume.entry.next_standby_server());
-    const bool is_failing = is_fill_failing(volume, next);
-    if (!is_failing && next.accepts_copies() && needs_other_standby(volume.assessment)) return;
-    if (is_failing) plan_.failed_fills.emplace_back(volume.entry.id(), next.name);
+  void review_next_standby(const AssessedVolume& volume) {
+    const ServerView& next = cell_.get_server(volume.next_standby_index);
+    const bool has_failed = is_failing(get_fill(volume), next);
+    if (!has_failed && next.accepts_copies() && needs_other_standby(volume.assessment)) return;
+    if (has_failed) plan_.failed_fills.emplace_back(volume.id, next.name);
     add_step(volume, pb::PLAN_STEP_KIND_SET_NEXT_STANDBY, "");
   }
 
-  void plan_replica_step(Volume& volume) {
-    const pb::VolumeEntry& entry = volume.entry;
+  void plan_replica_step(const AssessedVolume& volume) {
     if (!(volume.assessment.has_silent_replica || volume.assessment.has_replica_replacement) ||
-        !has_settled_location(entry)) {
+        !volume.has_settled_location) {
       return;
     }
-    for (const pb::ReplicaEntry& replica : entry.replicas()) {
-      if (!replica.is_temporary() && !volume.has_step) review_replica(volume, replica);
+    const size_t step_count = plan_.steps.size();
+    for (const pb::ReplicaEntry& replica : get_entry(volume).replicas()) {
+      if (!replica.is_temporary() && plan_.steps.size() == step_count)
+        review_replica(volume, replica);
     }
   }
 
-  void review_replica(Volume& volume, const pb::ReplicaEntry& replica) {
-    const pb::VolumeEntry& entry = volume.entry;
+  void review_replica(const AssessedVolume& volume, const pb::ReplicaEntry& replica) {
+    const pb::VolumeEntry& entry = get_entry(volume);
     const ServerView& server = cell_.get_server(replica.server());
     const auto* replacement =
         find_element(entry.replicas(), replica.server(), &pb::ReplicaEntry::replaced_server);
@@ -250,22 +245,23 @@ class Round {
     }
   }
 
+  const Database& database_;
   const CellView& cell_;
   const AttemptHistory& history_;
   TimePoint now_;
   TargetChooser chooser_;
-  boost::unordered_flat_map<std::pair<const ServerView*, uint64_t>, const pb::FillReport*> fills_;
-  boost::unordered_flat_map<const ServerView*, Work> work_;
-  boost::unordered_flat_set<std::tuple<const ServerView*, const ServerView*, bool, uint64_t>>
-      failed_searches_;
+  std::vector<Work> work_;  // By ServerView::index.
+  // By the primary's index and the volume's ID.
+  boost::unordered_flat_map<std::pair<size_t, uint64_t>, const pb::FillReport*> fills_;
+  boost::unordered_flat_set<Search> failed_searches_;
   Plan plan_;
 };
 
 }  // namespace
 
-Plan plan_steps(const CellView& cell, const std::vector<AssessedVolume>& volumes,
+Plan plan_steps(const Database& database, const CellView& cell, const std::vector<AssessedVolume>& volumes,
                 const AttemptHistory& history, TimePoint now) {
-  return Round(cell, history, now).plan_steps(volumes);
+  return Round(database, cell, history, now).plan_steps(volumes);
 }
 
 void record_plan(const Plan& plan, AttemptHistory& history, TimePoint now) {

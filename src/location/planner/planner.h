@@ -25,7 +25,7 @@ struct Plan {
 };
 
 // `volumes` are all that deviate from the policy.
-Plan plan_steps(const CellView& cell, const std::vector<AssessedVolume>& volumes,
+Plan plan_steps(const Database& database, const CellView& cell, const std::vector<AssessedVolume>& volumes,
                 const AttemptHistory& history, TimePoint now);
 // Call it for every plan that may have been committed.
 void record_plan(const Plan& plan, AttemptHistory& history, TimePoint now);

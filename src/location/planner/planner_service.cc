@@ -7,7 +7,8 @@
 namespace cellfs::location {
 namespace {
 
-constexpr Duration kRoundInterval = 50ms;
+constexpr Duration kMinRoundInterval = 50ms;
+constexpr Duration kMaxRoundInterval = 250ms;
 constexpr Duration kWriteTimeout = 2s;
 // Commits and failovers wait for the same thread, so planning takes at most a fifth of it.
 constexpr int kIdleTimeFactor = 4;
@@ -26,14 +27,12 @@ Task<Reply<pb::GetProtectionStatus>> PlannerService::get_protection_status(TimeP
   CO_TRY(co_await replica_.synchronize(deadline));
   const CellView cell = observe_cell();
   pb::GetProtectionStatus::Reply reply;
-  *reply.mutable_status() =
-      summarize_protection(cell, deviations_.list_deviations(replica_.get_database(), cell));
+  const Database& database = replica_.get_database();
+  *reply.mutable_status() = summarize_protection(database, deviations_.list_deviations(database, cell));
   co_return reply;
 }
 
 CellView PlannerService::observe_cell() {
-  // A member that is cut off cannot tell the servers' silence from its own.
-  if (replica_.is_isolated()) health_ = {};
   const TimePoint now = Clock::now();
   return health_.observe_cell(
       {replica_.get_database(), service_.get_loads(),
@@ -42,31 +41,45 @@ CellView PlannerService::observe_cell() {
 }
 
 Task<> PlannerService::run_rounds() {
-  uint64_t synchronized_term = 0;
-  for (Duration delay = kRoundInterval;; co_await replica_.get_loop().sleep_for(delay)) {
+  while (true) {
     const TimePoint start_time = Clock::now();
-    const CellView cell = observe_cell();
-    const ConsensusStatus status = consensus_.get_status();
-    delay = kRoundInterval;
-    if (status.role != raft::Role::kLeader || replica_.is_isolated()) {
+    const uint64_t generation = replica_.get_database().counters.generation();
+    const bool is_sync_site = consensus_.get_status().role == raft::Role::kLeader;
+    if (replica_.is_isolated() || !is_sync_site) {
+      // A member that is cut off cannot tell the servers' silence from its own.
+      if (!replica_.is_isolated()) observe_cell();
       publish_status({});
-    } else if (synchronized_term != status.term) {
-      if (co_await replica_.synchronize(start_time + kWriteTimeout)) synchronized_term = status.term;
     } else {
-      Plan plan = plan_round(cell);
-      delay = std::max(delay, kIdleTimeFactor * (Clock::now() - start_time));
-      co_await commit_plan(std::move(plan));
+      co_await run_round();
     }
+    co_await replica_.wait_until(
+        [&] { return is_sync_site && replica_.get_database().counters.generation() != generation; },
+        start_time + kMaxRoundInterval);
   }
 }
 
-Plan PlannerService::plan_round(const CellView& cell) {
+Task<> PlannerService::run_round() {
+  // A new sync site has yet to apply its log.
+  if (const uint64_t term = consensus_.get_status().term; term != synchronized_term_) {
+    if (co_await replica_.synchronize(Clock::now() + kWriteTimeout)) synchronized_term_ = term;
+    co_return;
+  }
+  const TimePoint start_time = Clock::now();
+  Plan plan = plan_round();
+  const Duration idle_time =
+      std::max(kMinRoundInterval, kIdleTimeFactor * (Clock::now() - start_time));
+  co_await commit_plan(std::move(plan));
+  co_await replica_.get_loop().sleep_for(idle_time);
+}
+
+Plan PlannerService::plan_round() {
   const Database& database = replica_.get_database();
-  const std::vector<AssessedVolume> volumes = deviations_.list_deviations(database, cell);
-  pb::ServerStatus status = describe_protection(database, summarize_protection(cell, volumes));
+  const CellView cell = observe_cell();
+  const std::vector<AssessedVolume>& volumes = deviations_.list_deviations(database, cell);
+  pb::ServerStatus status = describe_protection(database, summarize_protection(database, volumes));
   add_metric(status, "cellfs_planner_steps_total", step_count_);
   publish_status(std::move(status));
-  return plan_steps(cell, volumes, history_, Clock::now());
+  return plan_steps(database, cell, volumes, history_, Clock::now());
 }
 
 // An unknown outcome needs no retry: the next round plans from whatever was committed.

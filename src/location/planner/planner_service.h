@@ -28,7 +28,8 @@ class PlannerService {
 
  private:
   CellView observe_cell();
-  Plan plan_round(const CellView& cell);
+  Task<> run_round();
+  Plan plan_round();
   Task<> commit_plan(Plan plan);
   Task<Reply<pb::GetProtectionStatus>> get_protection_status(TimePoint deadline);
   void publish_status(pb::ServerStatus status);
@@ -41,6 +42,7 @@ class PlannerService {
   HealthTracker health_;
   DeviationIndex deviations_;
   AttemptHistory history_;
+  uint64_t synchronized_term_ = 0;
   uint64_t step_count_ = 0;
 
   mutable std::mutex mutex_;

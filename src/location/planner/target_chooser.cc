@@ -90,16 +90,14 @@ const ServerView* TargetChooser::choose_server(uint64_t volume_id,
   return server;
 }
 
-const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& entry,
+const ServerView* TargetChooser::choose_standby_server(uint64_t volume_id, const ServerView& primary, const ServerView& standby,
                                                        const CopyRequirements& requirements) {
-  const ServerView& primary = cell_.get_server(entry.server());
-  const ServerView& standby = cell_.get_server(entry.standby().server());
   using Rank = std::tuple<size_t, bool, bool>;
-  return choose_server(entry.id(), requirements, [&](const ServerView& server) {
+  return choose_server(volume_id, requirements, [&](const ServerView& server) {
     const bool is_in_zone = targets_[server.index].zone_index == targets_[primary.index].zone_index;
     if (&server == &primary || &server == &standby || (is_in_zone && requirements.needs_other_zone))
       return std::optional<Rank>();
-    const size_t failure_rank = history_.get_failure_rank(entry.id(), server.name);
+    const size_t failure_rank = history_.get_failure_rank(volume_id, server.name);
     const bool is_unstable = server.state != ServerState::kStable;
     if (requirements.max_used_percent && (failure_rank != 0 || is_unstable))
       return std::optional<Rank>();

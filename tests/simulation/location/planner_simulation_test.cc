@@ -49,7 +49,7 @@ TEST_F(PlannerTest, ReturningServerCancelsTheUnfinishedRebuilds) {
   const size_t copy_count = count_copies(0);
   const size_t full_copy_count = cell_.get_full_copy_count();
   cell_.kill_server(0);
-  cell_.run_for(14s);
+  cell_.run_for(12s);
   ASSERT_EQ(count_copies(0), 0);
   cell_.start_server(0);
   EXPECT_TRUE(cell_.run_until_protected(5s));

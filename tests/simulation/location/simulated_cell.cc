@@ -289,13 +289,12 @@ void SimulatedCell::run_planner() {
   members_[1].health.observe_cell(observation);
   auto& [health, deviations, history] = members_[0];
   const CellView cell = health.observe_cell(observation);
-  const std::vector<AssessedVolume> volumes = deviations.list_deviations(database_, cell);
-  if (volumes.size() !=
-      count_volumes([&](const auto& entry) { return assess_volume(cell, entry) != Assessment(); }))
-    violations_.insert("the index misses a volume");
+  const std::vector<AssessedVolume>& volumes = deviations.list_deviations(database_, cell);
+  if (DeviationIndex fresh; volumes != fresh.list_deviations(database_, cell))
+    violations_.insert("the index is out of date");
   is_protected_ = volumes.empty();
 
-  const Plan plan = plan_steps(cell, volumes, history, now_);
+  const Plan plan = plan_steps(database_, cell, volumes, history, now_);
   record_plan(plan, history, now_);
   for (const pb::PlanStep& step : plan.steps) check_planned_stop(step);
   pb::ApplyPlan::Request request;
