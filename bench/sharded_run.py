@@ -43,7 +43,8 @@ def initialize_cell(options: argparse.Namespace) -> int:
                 nodes[-1]["supervisor"]["server_cpus"] = list(range(options.server_cpus))
     options.directory.mkdir(parents=True, exist_ok=True)
     inventory_path = options.directory / "inventory.toml"
-    inventory_path.write_text(format_toml_pairs({"name": "load", "nodes": nodes}, "\n"))
+    inventory_path.write_text(format_toml_pairs(
+        {"name": "load", "default_standby": options.default_standby, "nodes": nodes}, "\n"))
     (options.directory / "layout.json").write_text(json.dumps({
         "hosts_by_node": {node["name"]: node["host"] for node in nodes},
         "shard_hosts": shard_hosts, "tool_shard_count": len(options.tool_hosts),
@@ -142,6 +143,8 @@ def main() -> int:
                       help="run the backups, checks and probes (default: the first client host)")
     init.add_argument("--data-directory", type=lambda path: Path(path).absolute(), required=True,
                       help="on every machine, for the servers' data and the shards' files")
+    init.add_argument("--default-standby", action="store_true",
+                      help="turns the protection policy on (default: the workload decides)")
     init.add_argument("--first-port", type=int, default=7000)
     init.add_argument("--server-cpus", type=int, default=0,
                       help="pins each file server to its machine's first CPUs (default: none)")

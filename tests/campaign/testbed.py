@@ -43,7 +43,9 @@ class Testbed(Cell):
         for host in HOSTS:
             self.network.add_host(host)
         inventory_path = directory.with_name("inventory.toml")
-        inventory_path.write_text('name = "campaign"\n' + "".join(map(self.format_node, SERVERS)))
+        # Each scenario chooses the volumes that have a standby.
+        inventory_path.write_text('name = "campaign"\ndefault_standby = false\n' +
+                                  "".join(map(self.format_node, SERVERS)))
         run_cellfs("cell", "init", inventory_path, "--output", directory)
         self.disks = {host: Disk(self.get_data_directory(host), directory / f"nodes/{host}/faults")
                       for host in HOSTS}
