@@ -2,14 +2,13 @@
 
 #include "base/daemon.h"
 #include "base/log.h"
+#include "fileserver/controller/controller_host.h"
+#include "fileserver/controller/load_reporter.h"
 #include "fileserver/isolated_denials.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/partition_set.h"
-#include "fileserver/reconciler/load_reporter.h"
-#include "fileserver/reconciler/reconciler.h"
-#include "fileserver/reconciler/standby_coordinator.h"
 #include "fileserver/volumes/volume_status.h"
 #include "location_client/directory_follower.h"
 #include "proto/location_admin.pb.h"
@@ -46,8 +45,7 @@ class VolumeManager {
                  files},
         entry_cache_(loop_, config.node.name, partitions.list_state_paths(kEntryCacheFile)),
         link_(context_, config, credentials, entry_cache_, directory),
-        reconciler_(context_, link_),
-        standbys_(context_, link_, reconciler_, credentials) {
+        controllers_(context_, link_, credentials) {
     peers_.set_address(config.node.name, config.node.address);
     // Mounts could not report their open files while the volume refused their calls.
     volumes_.set_resumption_observer([&files](VolumeId id) { files.start_grace_period(id); });
@@ -64,7 +62,7 @@ class VolumeManager {
     partitions_.add_handlers(server, context_);
     add_task_handler<pb::VouchForDisk>(server, context_,
                                        std::bind_front(&VolumeManager::vouch_for_partitions, this));
-    standbys_.add_handlers(server);
+    controllers_.add_handlers(server);
   }
 
   // Returns when the volumes are served, or after kMaxStartupWait. Calls are refused until they
@@ -74,6 +72,8 @@ class VolumeManager {
   void start_load_reports(const rpc::Server& server) {
     loop_.post([this, &server] { spawn_task(load_reporter_.send_reports(server)); });
   }
+
+  void prepare_stop() { run_blocking(loop_, controllers_.prepare_stop()); }
 
   void collect_status(pb::ServerStatus& status) {
     const std::scoped_lock lock(status_mutex_);
@@ -97,7 +97,7 @@ class VolumeManager {
     // A new server had no partition until now, and a reboot empties the runtime directory.
     directory_.move_state_file(partitions_.get_state_directory() / kPrincipalsFile);
     entry_cache_.start(partitions_.get_state_directory() / kEntryCacheFile);
-    reconciler_.start();
+    controllers_.start();
     started_.notify();
   }
 
@@ -113,7 +113,7 @@ class VolumeManager {
     while (true) {
       co_await loop_.sleep_for(kTimerInterval);
       claims_.expire_claims();
-      standbys_.advance_time(Clock::now());
+      controllers_.advance_time(Clock::now());
       context_.table.expire_waiters(Clock::now());
     }
   }
@@ -125,7 +125,7 @@ class VolumeManager {
       load_reporter_.collect_status(status);
       partitions_.collect_status(context_, status);
       collect_volume_status(context_, status);
-      standbys_.collect_status(status);
+      controllers_.collect_status(status);
       if (Clock::now() - link_.get_contact_time() > kLocationSilenceLimit) {
         add_problem(status, "no location server answers, so jobs do not run",
                     "Check the location servers and the network to them.");
@@ -149,9 +149,9 @@ class VolumeManager {
   Context context_;
   EntryCache entry_cache_;
   LocationLink link_;
-  LoadReporter load_reporter_{context_, link_};
-  Reconciler reconciler_;
-  StandbyCoordinator standbys_;
+  LoadReporter load_reporter_{
+      context_, link_, [this](pb::ReportLoad::Request& report) { controllers_.add_fills(report); }};
+  ControllerHost controllers_;
   Signal started_;
   std::mutex status_mutex_;
   pb::ServerStatus status_;
@@ -215,6 +215,7 @@ Result<> run_file_server(const Config& config) {
   log_info("serving on {} with {} threads", config.node.address, settings.thread_count);
 
   wait_for_stop_signal();
+  server.manager->prepare_stop();
   const TimePoint stop_time = Clock::now();
   server.files->recall_callbacks();
   log_info("recalled the callbacks in {} ms", to_milliseconds(Clock::now() - stop_time));

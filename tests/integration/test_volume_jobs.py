@@ -16,9 +16,9 @@ def test_code_that_takes_claims_cannot_reach_the_location_database():
     root = REPOSITORY_ROOT / "src/fileserver"
     sources = {path.relative_to(root): path.read_text() for path in root.rglob("*.[ch]*")}
     callers = {path for path, text in sources.items()
-               if re.search(r'#include "(client/|fileserver/reconciler/)', text)}
+               if re.search(r'#include "(client/|fileserver/controller/)', text)}
     holders = {path for path, text in sources.items() if re.search(r"acquire_\w*claim", text)}
-    assert {path.parts[0] for path in callers} == {"reconciler", "file_server.cc"}
+    assert {path.parts[0] for path in callers} == {"controller", "file_server.cc"}
     assert holders and not holders & callers
 
 

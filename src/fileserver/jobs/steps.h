@@ -11,7 +11,7 @@ namespace cellfs::fileserver {
 using StepResult = Result<std::optional<pb::JobCompletion>>;
 
 // Call it in the same turn of the loop as the plan, which used `facts` and local.entry. The
-// reconciler runs kRetainCopy and kOfferCopy itself, because they wait for the location database.
+// JobRunner runs kRetainCopy and kOfferCopy itself, because they wait for the location database.
 Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, VolumeFacts facts);
 
 pb::JobCompletion make_completion(const pb::VolumeEntry& entry, const Result<>& outcome = {});

@@ -9,7 +9,7 @@ namespace {
 
 constexpr auto kEntryRetryDelay = 5ms;
 
-// The reconciler does the same, but only after the running step, which may be a long transfer.
+// The controller does the same, but only after the running step, which may be a long transfer.
 Task<Result<>> store_name(Context& context, StoredCopy copy, const pb::VolumeEntry& entry) {
   if (!copy.is_usable()) co_return {};
   const bool is_removed = entry.purge_time_ns() != 0;

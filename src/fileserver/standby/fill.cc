@@ -19,48 +19,61 @@ constexpr Duration kCallTimeout = 60s;
 // The mirror can queue what changes during a smaller round.
 constexpr uint64_t kMinRepeatedRoundBytes = 4 * kMiB;
 
+Result<> check_fill_status(const FillTarget& target) {
+  if (target.link->get_stall_duration() < kMaxStandbyStallDuration) return target.check_status();
+  return make_error(ErrorCode::kOffline, "a disk of {} does not answer", target.link->get_server());
+}
+
 class StandbyFiller {
  public:
-  StandbyFiller(Context& context, LocalVolume& local, StandbyLink& link, rpc::Channel& channel,
-                std::shared_ptr<MirroredVolume> mirrored, std::function<Result<>()> check_status)
+  StandbyFiller(Context& context, LocalVolume& local, const FillTarget& target,
+                rpc::Channel& channel)
       : context_(context),
         local_(local),
-        link_(link),
+        target_(target),
         channel_(channel),
-        mirrored_(std::move(mirrored)),
-        check_status_(std::move(check_status)),
-        copy_(mirrored_->copy) {}
+        check_status_(std::bind_front(check_fill_status, std::cref(target))),
+        copy_(local.read_write) {}
 
-  Task<Result<>> fill_copy(bool needs_full_copy) {
+  Task<Result<>> fill_next_copy() {
+    CO_TRY(co_await prepare_copy(/*needs_full_copy=*/false));
+    CO_TRY(co_await send_until_converged());
+    // A step without a source makes a full copy replace the previous one.
+    CO_TRY(co_await call_standby<pb::FillStandby>({}, kCallTimeout));
+    co_return {};
+  }
+
+  Task<Result<>> fill_copy(std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy) {
     CO_TRY(co_await prepare_copy(needs_full_copy));
-    const auto throttle = std::make_shared<WriterThrottle>();
-    uint64_t round_bytes = volume::estimate_stored_bytes(copy_.volume->get_info().usage);
     // A round removes kEvictionLabel. No mirrored commit may label a snapshot that was not sent.
-    if (round_bytes >= kMinRepeatedRoundBytes ||
+    if (volume::estimate_stored_bytes(copy_.volume->get_info().usage) >= kMinRepeatedRoundBytes ||
         get_labelled_snapshot(*copy_.get_metadata(), kEvictionLabel) != SnapshotId{}) {
-      CO_TRY_ASSIGN(round_bytes, co_await send_round({}));
+      CO_TRY(co_await send_until_converged());
     }
-    if (round_bytes >= kMinRepeatedRoundBytes) {
-      CO_TRY(
-          co_await run_copy_rounds(context_, local_, throttle, [this] { return send_round({}); }));
-    }
-    CO_TRY(co_await send_round([this](volume::Transaction& transaction) {
-      return volume::attach_mirror(transaction, mirrored_->shipment->mirror);
+    CO_TRY(co_await send_round([&](volume::Transaction& transaction) {
+      return volume::attach_mirror(transaction, mirrored->shipment->mirror);
     }));
     CO_TRY(co_await send_records());
     pb::FillStandby::Request request;
     request.set_job_id(copy_.get_state().job_id());
-    request.set_link_id(link_.get_id());
+    request.set_link_id(target_.link->get_id());
     CO_TRY_ASSIGN(const auto reply, co_await call_standby<pb::FillStandby>(request, kCallTimeout));
-    mirrored_->standby_store = reply.store();
-    co_return link_.add_volume(mirrored_);
+    mirrored->standby_store = reply.store();
+    co_return target_.link->add_volume(mirrored);
   }
 
  private:
+  Task<Result<>> send_until_converged() {
+    CO_TRY_ASSIGN(const uint64_t round_bytes, co_await send_round({}));
+    if (round_bytes < kMinRepeatedRoundBytes) co_return {};
+    co_return co_await run_copy_rounds(context_, local_, throttle_,
+                                       [this] { return send_round({}); });
+  }
+
   template <typename Method>
   ReplyTask<Method> call_standby(Method::Request request, Duration timeout) {
     request.set_volume_id(std::to_underlying(local_.id));
-    request.set_attachment_id(mirrored_->shipment->attachment_id);
+    request.set_attachment_id(target_.attachment_id);
     while (true) {
       auto reply = co_await run_interruptible(
           context_.loop, send_request<Method>(channel_, request, Clock::now() + timeout),
@@ -95,7 +108,7 @@ class StandbyFiller {
   Task<Result<>> prepare_copy(bool needs_full_copy) {
     const auto pins = pin_snapshots(0, needs_full_copy ? 0 : UINT64_MAX);
     pb::PrepareStandby::Request request;
-    request.set_term(mirrored_->term);
+    request.set_term(target_.term);
     request.set_incarnation(copy_.get_metadata()->volume().incarnation());
     request.set_version(copy_.volume->get_info().usage.version);
     const auto metadata = copy_.get_metadata();  // A pin has no labels.
@@ -168,27 +181,29 @@ class StandbyFiller {
 
   Context& context_;
   LocalVolume& local_;
-  StandbyLink& link_;
+  const FillTarget& target_;
   rpc::Channel& channel_;
-  std::shared_ptr<MirroredVolume> mirrored_;
   std::function<Result<>()> check_status_;
   StoredCopy copy_;
+  std::shared_ptr<WriterThrottle> throttle_ = std::make_shared<WriterThrottle>();
   volume::SnapshotPin base_;  // The newest that the standby has confirmed.
 };
 
 }  // namespace
 
-Task<Result<>> fill_standby(Context& context, LocalVolume& local, std::shared_ptr<StandbyLink> link,
-                            std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy,
-                            std::function<Result<>()> check_status) {
-  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(link->get_server()));
-  StandbyFiller filler(context, local, *link, *channel, mirrored, [&]() -> Result<> {
-    if (link->get_stall_duration() < kMaxStandbyStallDuration) return check_status();
-    return make_error(ErrorCode::kOffline, "a disk of {} does not answer", link->get_server());
-  });
-  Result<> filled = co_await filler.fill_copy(needs_full_copy);
+Task<Result<>> fill_standby(Context& context, LocalVolume& local, FillTarget target,
+                            std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy) {
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(target.link->get_server()));
+  StandbyFiller filler(context, local, target, *channel);
+  Result<> filled = co_await filler.fill_copy(mirrored, needs_full_copy);
   if (!filled) mirrored->get_mirror().detach(/*is_acknowledgeable=*/true);
   co_return filled;
+}
+
+Task<Result<>> fill_next_standby(Context& context, LocalVolume& local, FillTarget target) {
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(target.link->get_server()));
+  StandbyFiller filler(context, local, target, *channel);
+  co_return co_await filler.fill_next_copy();
 }
 
 Task<Result<>> advance_standby_base(Context& context, StoredCopy copy) {

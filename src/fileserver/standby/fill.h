@@ -7,13 +7,22 @@
 
 namespace cellfs::fileserver {
 
-// Brings the standby of local.entry up to date, as a move does its target, and adds `mirrored` to
-// `link`. Commits queue in its asynchronous mirror while the last difference travels, so users do
-// not wait for it. Fails once `check_status` does, with kOffline if the standby's disk stalls, and
-// with kBusy if the standby is not ready.
-Task<Result<>> fill_standby(Context& context, LocalVolume& local, std::shared_ptr<StandbyLink> link,
-                            std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy,
-                            std::function<Result<>()> check_status);
+// One attempt to copy a volume to the server of `link`.
+struct FillTarget {
+  std::shared_ptr<StandbyLink> link;
+  uint64_t term = 0;
+  uint64_t attachment_id = 0;
+  std::function<Result<>()> check_status;  // Its first error ends the attempt.
+};
+
+// Brings the standby up to date, as a move does its target, and adds `mirrored` to the link.
+// Commits queue in its asynchronous mirror while the last difference travels, so users do not wait
+// for it. Fails with kOffline if the standby's disk stalls, and with kBusy if the standby is not
+// ready.
+Task<Result<>> fill_standby(Context& context, LocalVolume& local, FillTarget target,
+                            std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy);
+// Sends only snapshots, up to a new base, so the standby stays in sync. Fails in the same ways.
+Task<Result<>> fill_next_standby(Context& context, LocalVolume& local, FillTarget target);
 
 // Labels a new snapshot as the base of the next catch-up. The previous one retains replaced data.
 Task<Result<>> advance_standby_base(Context& context, StoredCopy copy);

@@ -1,4 +1,4 @@
-// The decisions of a volume with a synchronous standby, without I/O.
+// The protocol of a volume with a synchronous standby. controller/volume_controller.h runs it.
 //
 // The location entry has a term, and says whether the standby is in sync. A primary first records
 // durably that it is paired in that term, and from then on serves only under the standby's lease
@@ -15,7 +15,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -28,8 +27,7 @@ namespace cellfs::fileserver {
 inline constexpr Duration kStandbyLeaseDuration = 1250ms;
 inline constexpr Duration kStandbyLeaseMargin = 10ms;  // For clocks that run at different rates.
 
-// A server that is silent or failing for this long counts as lost. One that returns sooner catches
-// up by difference.
+// A server that is silent for this long counts as lost.
 inline constexpr Duration kServerLossTimeout = 30s;
 // A standby's disk that leaves a write unanswered for this long has failed.
 inline constexpr Duration kMaxStandbyStallDuration = 10s;
@@ -67,26 +65,15 @@ class LeaseGrantor {
 };
 
 // Whether a copy has every commit that it confirmed or acknowledged in its term.
-enum class Currency { kUnknown, kCurrent, kBehind };
+enum class SyncState { kUnknown, kCurrent, kBehind };
 
 // The volume's version and epoch. Within a term, one copy's commits are a prefix of the other's.
 using PairPosition = std::pair<uint64_t, uint64_t>;
 
-inline Currency compare_positions(PairPosition own, PairPosition peer) {
-  return own >= peer ? Currency::kCurrent : Currency::kBehind;
+inline SyncState compare_positions(PairPosition own, PairPosition peer) {
+  return own >= peer ? SyncState::kCurrent : SyncState::kBehind;
 }
 
-// What a server knows about the currency of a paired copy.
-struct CurrencyEvidence {
-  Currency comparison = Currency::kUnknown;
-  bool is_paired_by_this_process = false;
-  bool is_proven_by_runtime_directory = false;  // A restored virtual machine has an old one too.
-  bool may_be_superseded = false;               // A vouch can have lost the end of the term.
-  bool is_peer_lost = false;  // The other copy's store is retired, or no entry names it.
-};
-
-Currency judge_primary_currency(const CurrencyEvidence& evidence);
-Currency judge_standby_currency(const CurrencyEvidence& evidence);
 // The standby that received the commits of a paired primary. Null if `entry` no longer names it.
 const pb::StandbyEntry* find_paired_standby(const pb::VolumeEntry& entry,
                                             const pb::CopyState& primary);
@@ -104,9 +91,6 @@ inline const pb::StandbyEntry& get_former_primary(const pb::VolumeEntry& entry) 
   return entry.has_former_standby() ? entry.former_standby() : entry.standby();
 }
 
-// The primary's mirror to the standby, in this process.
-enum class Attachment { kNone, kAsynchronous, kCatchingUp, kInSync, kFailed };
-
 // What the primary's running job needs. Each includes the first.
 enum class JobDemand {
   kNone,
@@ -115,73 +99,11 @@ enum class JobDemand {
   kSwitchover,  // The move's target is the standby.
 };
 
-struct PairFacts {
-  struct Copy {
-    uint64_t paired_term = 0;
-    uint64_t store_id = 0;
-    bool is_intact = true;  // Not damaged, not known to be rolled back, and on a usable partition.
-    Currency currency = Currency::kUnknown;
-  };
-
-  std::optional<Copy> primary;  // The read-write copy.
-  std::optional<Copy> standby;
-  bool is_imported = false;  // The database comes from an export, and awaits surviving copies.
-
-  Attachment attachment = Attachment::kNone;
-  bool has_lease = false;
-  bool has_resigned = false;       // The standby has announced its promotion.
-  bool is_disk_stalled = false;    // The primary's.
-  Duration peer_stall_duration{};  // Of the attached standby's disk, if its server reports one.
-  bool is_standby_disk_stalled = false;  // Of `standby` or its replacement, on this server.
-  bool is_standby_disk_full = false;
-  JobDemand demand = JobDemand::kNone;
-
-  bool is_primary_silent = false;  // It neither renews its lease nor answers probes.
-  bool is_primary_lost = false;    // For kServerLossTimeout, or its store is retired.
-  bool reaches_majority = false;   // Since the first of consecutive promotion steps.
-  bool may_evict_itself = false;   // The primary's store is retired, and the standby's is usable.
-};
-
-enum class PairStep {
-  kNone,
-  // The primary.
-  kFill,  // Ends with an asynchronous attachment.
-  kPair,
-  kProposeInSync,
-  kProposeDropFormer,
-  kUnpair,            // Serves alone again.
-  kProposePromotion,  // Serves until it is committed.
-  kDemote,
-  kMarkRolledBack,
-  // Both.
-  kComparePositions,
-  kProposeEviction,
-  // Neither a proposal nor a revocation can be withdrawn, and its reason may end before a majority
-  // returns.
-  kConfirmMajority,
-  // The standby.
-  kTakeOver,  // Revokes the lease, and proposes the promotion.
-  kActivate,  // Offline, unless the copy is intact and current.
-  kDropStandby,
-};
-
-inline bool is_promotion_step(PairStep step) {
-  return step == PairStep::kConfirmMajority || step == PairStep::kProposePromotion ||
-         step == PairStep::kTakeOver;
-}
-
 // Whether the entry's job is a move to the standby's server.
 bool is_moving_to_standby(const pb::VolumeEntry& entry);
 // Whether that move promotes the standby instead of copying the volume.
 bool is_switchover(const pb::VolumeEntry& entry);
 // Whether the entry's job runs on a single copy from its start. The standby catches up afterwards.
 bool needs_single_copy(const pb::VolumeEntry& entry);
-
-// `entry` is null if no entry names `server`. It must be at least as new as any that this server,
-// or an earlier process of it, has seen.
-PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
-                        const PairFacts& facts);
-
-pb::StandbyProposal make_proposal(const pb::VolumeEntry& entry, pb::StandbyChange change);
 
 }  // namespace cellfs::fileserver

@@ -255,7 +255,9 @@ ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Req
       is_moving_to_standby(*local.entry) || context_.opening_partition_count > 0) {
     co_return make_busy_error(5ms, fmt::format("term {} has not started here", request.term()));
   }
-  if (local.entry->standby_term() != request.term() || local.entry->standby().is_in_sync() ||
+  const bool is_next_standby = local.entry->next_standby_server() == context_.self.name;
+  if (local.entry->standby_term() != request.term() ||
+      (local.entry->standby().is_in_sync() && !is_next_standby) ||
       (standby.term == request.term() && standby.attachment_id > request.attachment_id())) {
     co_return make_detached_error(request.volume_id());
   }

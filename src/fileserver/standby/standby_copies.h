@@ -14,7 +14,7 @@
 
 namespace cellfs::fileserver {
 
-// As PairFacts::Copy::is_intact.
+// As CopyStatus::is_intact.
 bool is_pairable(const CopyFacts& copy);
 PairPosition get_pair_position(const StoredCopy& copy);
 // Makes `state`, of a copy in `partition`, the primary or the standby of `term`.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "fileserver/calls/file_service.h"
 #include "fileserver/volumes/local_volumes.h"
 #include "fileserver/volumes/workers.h"
@@ -26,6 +28,10 @@ class Peers {
   void set_zone(const std::string& server, std::string zone, bool accepts_copies) {
     zones_[server] = {std::move(zone), accepts_copies};
   }
+  std::vector<std::string> list_file_servers() const {  // In the order of their names.
+    const auto names = std::views::keys(zones_);
+    return {names.begin(), names.end()};
+  }
   // Those that should not hold its standbys: none unless a server of another zone accepts copies.
   std::set<std::string> list_servers_in_zone_of(const std::string& server) const {
     std::set<std::string> servers;
@@ -41,6 +47,14 @@ class Peers {
 
   void mark_retired(uint64_t store_id) { retired_store_ids_.insert(store_id); }
   bool is_retired(uint64_t store_id) const { return retired_store_ids_.contains(store_id); }
+  size_t get_retired_count() const { return retired_store_ids_.size(); }
+
+  void set_stopping(const std::string& server, bool is_stopping) {
+    if (is_stopping) stopping_servers_.insert(server);
+    if (!is_stopping) stopping_servers_.erase(server);
+  }
+  // Those that have begun a planned stop, and have not started again.
+  const std::set<std::string>& get_stopping_servers() const { return stopping_servers_; }
 
   Result<std::string> get_address(const std::string& server) const {
     const auto found = addresses_.find(server);
@@ -74,6 +88,7 @@ class Peers {
   std::map<std::string, std::string> addresses_;
   std::map<std::string, Zone> zones_;  // By server.
   std::set<uint64_t> retired_store_ids_;
+  std::set<std::string> stopping_servers_;
   std::map<std::tuple<std::string, std::string, PeerTraffic>, rpc::Channel> channels_;
 };
 

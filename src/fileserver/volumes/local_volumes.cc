@@ -1,5 +1,6 @@
 #include "fileserver/volumes/local_volumes.h"
 
+#include <cmath>
 #include <tuple>
 
 #include "base/log.h"
@@ -12,6 +13,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kHandoffListingDuration = 60s;
+constexpr double kLoadTimeConstantSeconds = 60;
 
 pb::CopyState parse_state(const pb::VolumeDescriptor& descriptor) {
   pb::CopyState state;
@@ -83,6 +85,15 @@ void edit_state(volume::Transaction& transaction, const std::function<void(pb::C
   pb::CopyState state = parse_state(descriptor);
   edit(state);
   descriptor.set_server_state(state.SerializeAsString());
+}
+
+void RecentLoad::add_cost(uint64_t cost, TimePoint now) {
+  load_ = get_load(now) + static_cast<double>(cost) / kLoadTimeConstantSeconds;
+  update_time_ = now;
+}
+
+double RecentLoad::get_load(TimePoint now) const {
+  return load_ * std::exp(-to_seconds(now - update_time_) / kLoadTimeConstantSeconds);
 }
 
 std::string LocalVolume::get_name() const {
@@ -206,16 +217,19 @@ Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
                                                         uint64_t required_bytes) const {
   constexpr uint64_t kMinBytesOfUnknownCopy = 16 * kMiB;
   if (required_bytes == 0) required_bytes = kMinBytesOfUnknownCopy;
+  const auto is_slow = [this](uint64_t id) {
+    return registrations_.contains(id) && registrations_.at(id).is_slow();
+  };
   ServedPartition* chosen = nullptr;
   uint64_t total_weight = 0;
-  std::tuple best_rank(false, false, false);
+  std::tuple best_rank(false, false, false, false);
   for (ServedPartition* partition : partitions_) {
     if (store_id != 0 && partition->get_store_id() != store_id) continue;
     if (!partition->check_usable()) continue;
     const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
     // A stall may end, while a lack of space fails the copy.
     const std::tuple rank(available_bytes >= required_bytes, available_bytes > 0,
-                          !partition->is_stalled());
+                          !partition->is_stalled(), !is_slow(partition->get_store_id()));
     if (rank < best_rank) continue;
     if (std::exchange(best_rank, rank) < rank) total_weight = 0;
     const uint64_t weight = available_bytes + 1;
@@ -325,6 +339,7 @@ void LocalVolumes::publish_volume(LocalVolume& local) {
       replica = *std::move(former);
   }
   table_.publish_route(local.id, {std::move(read_write), std::move(replica)}, is_writable);
+  if (publication_observer_) publication_observer_(local.id);
 }
 
 ScopeGuard LocalVolumes::block_writes(LocalVolume& local) {

@@ -28,6 +28,17 @@ struct StoredCopy {
 // Changes the CopyState of the transaction's volume.
 void edit_state(volume::Transaction& transaction, const std::function<void(pb::CopyState&)>& edit);
 
+// A volume's cost per second, averaged over about a minute.
+class RecentLoad {
+ public:
+  void add_cost(uint64_t cost, TimePoint now);
+  double get_load(TimePoint now) const;
+
+ private:
+  double load_ = 0;
+  TimePoint update_time_{};
+};
+
 // Everything with one volume ID. It is never destroyed, so references stay valid.
 struct LocalVolume {
   VolumeId id{};
@@ -71,6 +82,7 @@ struct LocalVolume {
   TimePoint catch_up_failure_time{};
   uint64_t read_write_call_cost = 0;  // Sums of the LoadMeter's costs.
   uint64_t release_call_cost = 0;
+  RecentLoad read_write_load;
   size_t write_block_count = 0;
   // It had a standby before this process started, which a rolled-back disk may not know to be in
   // sync or promoted.
@@ -118,6 +130,10 @@ class LocalVolumes {
   // `observer` runs just before a read-write copy that was stored but not served is served.
   void set_resumption_observer(std::function<void(VolumeId)> observer) {
     resumption_observer_ = std::move(observer);
+  }
+  // `observer` runs after every publish_volume.
+  void set_publication_observer(std::function<void(VolumeId)> observer) {
+    publication_observer_ = std::move(observer);
   }
   // Serves only the read-only copies of `partition`, until add_partition.
   void publish_replicas(ServedPartition& partition);
@@ -170,6 +186,7 @@ class LocalVolumes {
   std::map<uint64_t, pb::StoreEntry> registrations_;  // By store ID.
   pb::ServerEntry own_registration_;
   std::function<void(VolumeId)> resumption_observer_;
+  std::function<void(VolumeId)> publication_observer_;
   std::map<VolumeId, LocalVolume> volumes_;
 };
 

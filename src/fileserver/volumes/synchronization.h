@@ -2,6 +2,8 @@
 #pragma once
 
 #include <list>
+#include <utility>
+#include <vector>
 
 #include "runtime/event_loop.h"
 
@@ -28,6 +30,31 @@ class Signal {
 
  private:
   Completion<> wake_;
+};
+
+// Wakes all waiting coroutines, in a later turn of the loop. Each checks its condition again.
+class Condition {
+ public:
+  void notify_all(EventLoop& loop) {
+    if (waiters_.empty()) return;
+    loop.defer([waiters = std::exchange(waiters_, {})] {
+      for (const Completion<>& waiter : waiters) waiter.set_value();
+    });
+  }
+
+  Task<> wait_until(EventLoop& loop, TimePoint deadline = TimePoint::max()) {
+    const Completion<> wake;
+    if (waiters_.size() == waiters_.capacity())
+      std::erase_if(waiters_, [](const Completion<>& waiter) { return waiter.is_set(); });
+    waiters_.push_back(wake);
+    Timer timer(loop);
+    if (deadline != TimePoint::max())
+      timer.start_at(deadline, [wake] { Completion<>(wake).set_value(); });
+    co_await wake;
+  }
+
+ private:
+  std::vector<Completion<>> waiters_;
 };
 
 // Grants its permits in FIFO order.

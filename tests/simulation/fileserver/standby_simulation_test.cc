@@ -1,15 +1,15 @@
 // Runs one volume with a standby under writes and reads, with lagging entries, delayed and lost
 // messages, one-way partitions, pauses, restarts, reboots, and failed, stalled, wiped or
 // rolled-back disks (a primary's also with its runtime directory), while jobs evict or promote the
-// standby. Every decision is made by standby/protocol.h, standby_rules.h and CommitMirror; this
-// file supplies the disks, the network and the clock. A list of write IDs stands for a copy's
-// contents.
+// standby. Every decision is made by VolumeController, standby_rules.h and CommitMirror; this file
+// supplies the disks, the network and the clock, and ends the controllers' actions in random order.
+// A list of write IDs stands for a copy's contents.
 #include <array>
 #include <deque>
 #include <map>
 #include <random>
 
-#include "fileserver/standby/protocol.h"
+#include "fileserver/controller/volume_controller.h"
 #include "location/database/standby_rules.h"
 #include "support/simulation.h"
 #include "volume/commit_mirror.h"
@@ -29,10 +29,17 @@ enum class Defect {
   kTrustsRuntimeDirectory,
   kFillsWithoutRegistration,
   kServesBeforeFirstEntry,
+  kServesAfterAnnouncement,
 };
 
 using Writes = std::vector<uint64_t>;
-using StepCounts = std::map<PairStep, uint64_t>;
+using ActionCounts = std::map<ActionKind, uint64_t>;
+using Outcome = std::optional<Result<PeerReply>>;  // Absent while the action runs.
+
+struct RunningAction {
+  Lane lane{};
+  std::function<Outcome()> poll;
+};
 
 struct Copy {
   Writes writes;
@@ -45,20 +52,23 @@ struct Copy {
 
 // What a restart loses.
 struct Process {
-  explicit Process(TimePoint now) : grantor(now) {}
+  Process(std::string_view server, TimePoint now) : controller(server), grantor(now) {}
 
+  VolumeController controller;
+  std::vector<RunningAction> actions;
   std::optional<size_t> entry_index;  // Absent until a majority has answered.
-  std::pair<uint64_t, Currency> comparison;
+  TimePoint confirmation_time;
+  bool requests_entries = true;
+  bool has_fill_permit = false;
   bool has_failed_disk = false;
   TimePoint stall_end;
   // As the primary.
   std::shared_ptr<volume::CommitMirror> mirror;
   uint64_t mirror_term = 0;
-  uint64_t paired_term = 0;
-  uint64_t standby_position = 0;
+  uint64_t unregistered_term = 0;  // Of a pairing.
+  uint64_t stopped_term = 0;
   bool is_paired = false;
   bool is_shipping = false;
-  bool has_resigned = false;
   bool has_ended_callbacks = false;
   JobDemand demand = JobDemand::kNone;
   TimePoint lease_expiry;
@@ -67,7 +77,6 @@ struct Process {
   LeaseGrantor grantor;
   std::shared_ptr<volume::CommitMirror> source;  // Only identifies the attachment.
   uint64_t applied_sequence = 0;
-  bool reaches_majority = false;
 };
 
 struct Server {
@@ -92,11 +101,12 @@ struct Message {
 
 class StandbySimulation {
  public:
-  StandbySimulation(uint64_t seed, Defect defect, StepCounts& step_counts)
-      : random_(seed), defect_(defect), damaged_index_(seed % 3), step_counts_(step_counts) {
-    for (Server& server : servers_) server.process = std::make_shared<Process>(now_);
+  StandbySimulation(uint64_t seed, Defect defect, ActionCounts& action_counts)
+      : random_(seed), defect_(defect), damaged_index_(seed % 3), action_counts_(action_counts) {
+    for (Server& server : servers_) restart_process(server);
     pb::VolumeEntry& entry = entries_.emplace_back();
     entry.set_server(servers_[0].name);
+    entry.set_store_id(get_store_id(servers_[0]));
     entry.mutable_standby()->set_server(servers_[1].name);
     entry.set_standby_term(++counter_);
     servers_[0].disk = Copy{.is_primary = true};
@@ -110,8 +120,7 @@ class StandbySimulation {
       random_() % fault_period == 0 ? inject_fault(server) : run_action(server);
     }
     cut_links_ = {};
-    entries_.push_back(entries_.back());
-    entries_.back().clear_job();
+    add_entry().clear_job();
     for (Server& server : servers_) {
       if (server.process->has_failed_disk) restart_process(server);
       server.process->demand = JobDemand::kNone;
@@ -131,6 +140,13 @@ class StandbySimulation {
     if (!condition && violation_.empty()) violation_ = violation;
   }
 
+  pb::VolumeEntry& add_entry() {
+    entries_.push_back(entries_.back());
+    entries_.back().set_generation(entries_.size());
+    return entries_.back();
+  }
+
+  static uint64_t get_store_id(const Server& server) { return server.index + 1; }
   Server& get_peer(const Server& server) { return servers_[1 - server.index]; }
   bool is_connected(size_t left, size_t right) const {
     return cut_links_[left][right] <= now_ && cut_links_[right][left] <= now_;
@@ -146,8 +162,7 @@ class StandbySimulation {
     const Process& process = *server.process;
     if (!process.entry_index && defect_ != Defect::kServesBeforeFirstEntry) return false;
     const bool has_lease = now_ < process.lease_expiry || defect_ == Defect::kServesPastLease;
-    return server.disk->paired_term == 0 ||
-           (process.is_paired && !process.has_resigned && has_lease);
+    return server.disk->paired_term == 0 || (process.is_paired && has_lease);
   }
 
   bool has_acknowledged_writes(const Writes& writes) const {
@@ -162,8 +177,10 @@ class StandbySimulation {
       deliver_message();
     } else if (now_ < server.pause_end) {
       return;
+    } else if (choice < 40) {
+      deliver_event(server, ObservationChanged());
     } else if (choice < 55) {
-      run_step(server);
+      poll_action(server);
     } else if (choice < 62) {
       follow_entries(server);
       probe_primary(server);
@@ -193,8 +210,7 @@ class StandbySimulation {
       restart_process(server);
       server.pause_end = choice == 5 ? end : now_;
     } else if (choice < 8) {
-      entries_.push_back(entries_.back());
-      entries_.back().mutable_job()->set_adopts_copy(random_() % 4 == 0);
+      add_entry().mutable_job()->set_adopts_copy(random_() % 4 == 0);
     } else if (choice < 10) {
       server.old_disk = server.disk;
     } else if (choice < 11) {
@@ -206,7 +222,9 @@ class StandbySimulation {
     }
   }
 
-  void restart_process(Server& server) const { server.process = std::make_shared<Process>(now_); }
+  void restart_process(Server& server) const {
+    server.process = std::make_shared<Process>(server.name, now_);
+  }
 
   void damage_disk(Server& server) {
     if (random_() % 3 == 0) {
@@ -258,6 +276,11 @@ class StandbySimulation {
     if (!index && server.disk && server.disk->position < server.registered_position)
       server.disk->is_rolled_back = true;
     index = index ? *index + random_() % (entries_.size() - *index) : entries_.size() - 1;
+    if (std::exchange(server.process->requests_entries, false)) {
+      index = entries_.size() - 1;
+      server.process->confirmation_time = now_;
+    }
+    deliver_event(server, ObservationChanged());
   }
 
   void probe_primary(Server& server) {
@@ -309,12 +332,9 @@ class StandbySimulation {
   void ship_commits(Server& server) {
     const auto process = server.process;
     const auto mirror = process->mirror;
-    if (!mirror || !process->is_paired) return;
-    if (!process->is_shipping) {
-      if (!try_register_position(server)) return;
-      mirror->make_synchronous();
-      process->is_shipping = true;
-    }
+    if (process->unregistered_term != 0 && try_register_position(server))
+      deliver_event(server, PairingRegistered{std::exchange(process->unregistered_term, 0)});
+    if (!mirror || !process->is_shipping) return;
     Server& peer = get_peer(server);
     send_message(server.index, peer.index, peer.process,
                  [=, this, &server, &peer, backlog = mirror->copy_backlog(random_() % 20),
@@ -338,121 +358,185 @@ class StandbySimulation {
                  });
   }
 
-  PairFacts collect_facts(const Server& server, const pb::VolumeEntry& entry) const {
+  Observation observe_volume(Server& server) {
     const Process& process = *server.process;
-    PairFacts facts{.has_lease = process.mirror && now_ < process.lease_expiry,
-                    .has_resigned = process.has_resigned,
-                    .is_disk_stalled = is_stalled(server),
-                    .is_standby_disk_stalled = is_stalled(server),
-                    .demand = process.demand,
-                    .is_primary_silent = now_ >= process.grantor.get_silence_time(),
-                    .reaches_majority = process.reaches_majority};
+    const Server& peer = get_peer(server);
+    Observation observation{
+        .now = now_,
+        .entry = process.entry_index ? &entries_[*process.entry_index] : nullptr,
+        .confirmation_time = process.confirmation_time,
+        .has_lease = process.mirror && now_ < process.lease_expiry,
+        .has_fill_lease = is_connected(server.index, peer.index) && now_ >= peer.pause_end,
+        .has_fill_permit = process.has_fill_permit,
+        .demand = process.demand,
+        .grant_expiry = process.grantor.get_expiry(),
+        .silence_time = process.grantor.get_silence_time(),
+        .job_step = Step::kRelease};  // It never ends, and must delay nothing.
     if (const auto& disk = server.disk) {
-      PairFacts::Copy copy{disk->paired_term, server.index, is_intact(server)};
-      CurrencyEvidence evidence{
-          .is_paired_by_this_process = process.paired_term == disk->paired_term,
-          .is_proven_by_runtime_directory =
-              disk->paired_boot == server.boot || defect_ == Defect::kPromotesStaleStandby};
-      if (process.comparison.first == disk->paired_term)
-        evidence.comparison = process.comparison.second;
-      const bool is_judged_as_primary =
-          disk->is_primary && defect_ != Defect::kTrustsRuntimeDirectory;
-      copy.currency = is_judged_as_primary ? judge_primary_currency(evidence)
-                                           : judge_standby_currency(evidence);
-      (disk->is_primary ? facts.primary : facts.standby) = copy;
+      const bool has_rebooted = disk->paired_boot != server.boot;
+      observation.is_proven_by_runtime_directory =
+          !has_rebooted || defect_ == Defect::kPromotesStaleStandby;
+      (disk->is_primary ? observation.read_write : observation.standby) = {
+          .paired_term = disk->paired_term,
+          .store_id = get_store_id(server),
+          .is_intact = is_intact(server),
+          .is_peer_lost = !has_rebooted && defect_ == Defect::kTrustsRuntimeDirectory,
+          .is_disk_stalled = is_stalled(server)};
     }
-    if (!process.mirror) return facts;
-    facts.attachment = process.mirror->is_in_sync() ? Attachment::kInSync : Attachment::kCatchingUp;
-    if (!process.is_paired) facts.attachment = Attachment::kAsynchronous;
-    if (process.mirror_term != entry.standby_term()) facts.attachment = Attachment::kFailed;
-    return facts;
+    if (process.mirror) {
+      observation.mirror =
+          process.mirror->is_in_sync() ? MirrorStatus::kInSync : MirrorStatus::kCatchingUp;
+    }
+    return observation;
   }
 
-  void run_step(Server& server) {
+  void deliver_event(Server& server, const Event& event) {
     Process& process = *server.process;
-    if (!process.entry_index) return;
-    const pb::VolumeEntry& entry = entries_[*process.entry_index];
-    const PairFacts facts = collect_facts(server, entry);
-    const PairStep step = plan_pair_step(server.name, &entry, facts);
-    ++step_counts_[step];
-    process.reaches_majority &= is_promotion_step(step);
-    switch (step) {
-      case PairStep::kFill:
-        return fill_standby(server, entry.standby_term());
-      case PairStep::kProposeInSync:
-        return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_IN_SYNC));
-      case PairStep::kProposeEviction:
-        return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_EVICT));
-      case PairStep::kProposePromotion:
-        return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_PROMOTE));
-      case PairStep::kTakeOver:
-        check(!is_stalled(server), "a stalled standby takes over");
-        process.grantor.revoke();
-        return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_PROMOTE));
-      case PairStep::kConfirmMajority:
-        process.reaches_majority = is_connected(server.index, kDatabase);
-        return;
-      case PairStep::kComparePositions:
-        return compare_with_peer(server);
-      default:
-        if (!process.has_failed_disk && !is_stalled(server)) run_disk_step(server, step, facts);
-    }
-  }
-
-  void run_disk_step(Server& server, PairStep step, const PairFacts& facts) {
-    Process& process = *server.process;
-    if (step == PairStep::kPair) {
-      mark_paired(server, process.mirror_term);
-      process.paired_term = process.mirror_term;
-      process.is_paired = true;
-    } else if (step == PairStep::kUnpair || step == PairStep::kDemote) {
-      detach_mirror(process, step == PairStep::kUnpair);
-      while (sync_write(server)) {
+    for (const Action& action : process.controller.step(event, observe_volume(server)).actions) {
+      ++action_counts_[action.kind];
+      if (!action.lane) {
+        run_immediate_action(server, action);
+      } else if (action.lane != Lane::kJob) {
+        process.actions.push_back({*action.lane, start_action(server, action)});
       }
-      if (!server.disk) return;
-      server.disk->is_primary &= step == PairStep::kUnpair;
-      if (step == PairStep::kUnpair) server.disk->paired_term = 0;
-    } else if (step == PairStep::kMarkRolledBack) {
-      server.disk->is_rolled_back = true;
-      // The standby of an ended term is ahead, if only by commits that were not acknowledged.
-      needs_operator_ |= facts.primary->currency == Currency::kBehind;
-    } else if (step == PairStep::kActivate) {
-      const bool has_resigned = try_announce_promotion(server);
-      if (!has_resigned) process.grantor.revoke();
-      if (!has_resigned && now_ < process.grantor.get_expiry()) return;
-      process.source = nullptr;
-      if (!has_resigned || !get_peer(server).process->has_ended_callbacks)
-        server.inherited_lease_end = process.grantor.get_service_end(now_) + kClientLeaseDuration;
-      server.disk->is_primary = true;
-      server.disk->paired_term = 0;
-      server.disk->is_rolled_back |= facts.standby->currency != Currency::kCurrent;
-      // A reboot followed the promotion, and the old primary has unconfirmed commits.
-      needs_operator_ |= facts.standby->currency == Currency::kBehind;
     }
   }
 
-  bool try_announce_promotion(const Server& server) {
-    Server& peer = get_peer(server);
-    if (!is_connected(server.index, peer.index) || now_ < peer.pause_end || !peer.process->mirror ||
-        peer.process->mirror_term != server.disk->paired_term) {
-      return false;
+  void poll_action(Server& server) {
+    std::vector<RunningAction>& actions = server.process->actions;
+    if (actions.empty()) return deliver_event(server, ObservationChanged());
+    std::swap(actions[random_() % actions.size()], actions.back());
+    Outcome outcome = actions.back().poll();
+    if (!outcome) return;
+    const ActionEnded event{actions.back().lane, *std::move(outcome)};
+    actions.pop_back();
+    deliver_event(server, event);
+  }
+
+  void run_immediate_action(Server& server, const Action& action) {
+    Process& process = *server.process;
+    if (action.kind == ActionKind::kRequestEntries) {
+      process.requests_entries = true;
+    } else if (action.kind == ActionKind::kRequestFillPermit ||
+               action.kind == ActionKind::kReleaseFillPermit) {
+      process.has_fill_permit = action.kind == ActionKind::kRequestFillPermit;
+    } else if (action.kind == ActionKind::kRegisterPairing) {
+      process.unregistered_term = action.term;
+    } else if (action.kind == ActionKind::kStartShipping) {
+      process.mirror->make_synchronous();
+      process.is_shipping = true;
+    } else if (action.kind == ActionKind::kStopServing) {
+      process.stopped_term = process.mirror_term;
+      if (defect_ != Defect::kServesAfterAnnouncement) stop_serving(server);
+    } else if (action.kind == ActionKind::kRevokeLease) {
+      process.grantor.revoke();
     }
-    resign_copy(peer);
-    return true;
+  }
+
+  // As in the ControllerHost, a part of an action takes effect at its start.
+  std::function<Outcome()> start_action(Server& server, const Action& action) {
+    Process& process = *server.process;
+    switch (action.kind) {
+      case ActionKind::kFill:  // It can succeed after its cancellation.
+        return [this, &server, term = action.term] { return fill_standby(server, term); };
+      case ActionKind::kPropose:
+        return propose_change(server, action.proposal);
+      case ActionKind::kComparePositions:
+        return compare_with_peer(server, action);
+      case ActionKind::kAnnouncePromotion:
+        return announce_promotion(server, /*has_stopped_serving=*/false);
+      case ActionKind::kPair:
+        process.is_paired = true;
+        break;
+      case ActionKind::kUnpair:
+        detach_mirror(process, /*is_acknowledgeable=*/true);
+        break;
+      case ActionKind::kDemote:
+        if (process.mirror) announce_promotion(server, /*has_stopped_serving=*/true);
+        stop_serving(server);
+        break;
+      case ActionKind::kActivate:
+        process.source = nullptr;
+        if (action.inherits_leases)
+          server.inherited_lease_end = process.grantor.get_service_end(now_) + kClientLeaseDuration;
+        break;
+      default:
+        check(action.kind == ActionKind::kMarkRolledBack, "an unexpected action starts");
+    }
+    return [this, &server, action]() -> Outcome {
+      if (server.process->has_failed_disk) return make_error(ErrorCode::kIo, "the disk has failed");
+      if (is_stalled(server)) return std::nullopt;
+      commit_action(server, action);
+      return PeerReply();
+    };
+  }
+
+  void commit_action(Server& server, const Action& action) {
+    while (sync_write(server)) {
+    }
+    Copy& copy = *server.disk;
+    if (action.kind == ActionKind::kPair) {
+      mark_paired(server, action.term);
+    } else if (action.kind == ActionKind::kUnpair) {
+      copy.paired_term = 0;
+      server.process->is_paired = false;
+    } else if (action.kind == ActionKind::kDemote) {
+      copy.is_primary = false;
+    } else if (action.kind == ActionKind::kMarkRolledBack) {
+      copy.is_rolled_back = true;
+      // The standby of an ended term is ahead, if only by commits that were not acknowledged.
+      const auto* const primary = std::get_if<Primary>(&server.process->controller.get_role());
+      needs_operator_ |= primary && primary->pairing.comparison == SyncState::kBehind;
+    } else {
+      // A reboot followed the promotion, and the old primary has unconfirmed commits.
+      needs_operator_ |= !action.is_current && !copy.is_rolled_back;
+      copy.is_primary = true;
+      copy.paired_term = 0;
+      copy.is_rolled_back |= !action.is_current;
+    }
+  }
+
+  // Runs `handle` at the receiver, and returns its reply to the caller unless that times out.
+  std::function<Outcome()> start_call(Server& server, size_t receiver,
+                                      std::function<Result<PeerReply>()> handle) {
+    const auto outcome = std::make_shared<Outcome>();
+    send_message(server.index, receiver,
+                 receiver == kDatabase ? nullptr : servers_[receiver].process,
+                 [=, this, &server, process = server.process] {
+                   send_message(receiver, server.index, process,
+                                [outcome, reply = handle()] { *outcome = reply; });
+                 });
+    return [this, outcome, deadline = now_ + kStandbyLeaseDuration]() -> Outcome {
+      if (*outcome || now_ < deadline) return *outcome;
+      return make_error(ErrorCode::kTimeout, "the call has timed out");
+    };
+  }
+
+  std::function<Outcome()> announce_promotion(Server& server, bool has_stopped_serving) {
+    Server& peer = get_peer(server);
+    const uint64_t term = entries_[*server.process->entry_index].promoted_term();
+    return start_call(server, peer.index, [=, this, &peer]() -> Result<PeerReply> {
+      deliver_event(peer, StandbyPromoted{term});
+      if (has_stopped_serving) deliver_event(peer, PrimaryStopped{term});
+      if (peer.process->stopped_term != term) return make_error(ErrorCode::kNotFound, "no term");
+      return PeerReply{.has_ended_callbacks = peer.process->has_ended_callbacks};
+    });
   }
 
   // The clients may or may not confirm in time. Those of an earlier primary cannot.
-  void resign_copy(Server& server) {
+  void stop_serving(Server& server) {
     Process& process = *server.process;
+    process.is_paired = false;
+    if (!process.mirror) return;
+    process.stopped_term = process.mirror_term;
     detach_mirror(process, /*is_acknowledgeable=*/false);
-    process.has_resigned = true;
     const bool are_confirmed = random_() % 2 == 0 && now_ >= server.inherited_lease_end;
     if (are_confirmed) server.client_lease_end = now_;
     process.has_ended_callbacks = are_confirmed || defect_ == Defect::kIgnoresClientLeases;
   }
 
   static void detach_mirror(Process& process, bool is_acknowledgeable) {
-    process.is_paired = process.is_shipping = process.has_resigned = false;
+    process.is_shipping = false;
     if (const auto mirror = std::move(process.mirror)) mirror->detach(is_acknowledgeable);
   }
 
@@ -469,19 +553,21 @@ class StandbySimulation {
     return true;
   }
 
-  void fill_standby(Server& server, uint64_t term) {
+  Outcome fill_standby(Server& server, uint64_t term) {
+    const auto busy = make_error(ErrorCode::kBusy, "the standby is not ready");
     Server& peer = get_peer(server);
     Process& standby = *peer.process;
     if (!is_connected(server.index, peer.index) || now_ < peer.pause_end || !standby.entry_index ||
-        standby.has_failed_disk ||
+        standby.has_failed_disk || server.process->has_failed_disk ||
+        standby.controller.is_running(Lane::kRole) ||
         (peer.disk && peer.disk->is_primary && peer.disk->paired_term != 0)) {
-      return;
+      return busy;
     }
     const pb::VolumeEntry& entry = entries_[*standby.entry_index];
-    if (entry.standby_term() != term || entry.standby().is_in_sync()) return;
+    if (entry.standby_term() != term || entry.standby().is_in_sync()) return busy;
     while (sync_write(server)) {
     }
-    if (!try_register_position(server)) return;
+    if (!try_register_position(server)) return busy;
     check(count_acknowledged_writes(server) >= count_acknowledged_writes(peer),
           "an acknowledged write is lost");
     Process& process = *server.process;
@@ -491,57 +577,60 @@ class StandbySimulation {
     standby.applied_sequence = 0;
     standby.grantor = LeaseGrantor(now_);
     process.mirror_term = term;
-    process.standby_position = peer.disk->position;
     process.lease_expiry = compute_lease_expiry(now_);
+    return PeerReply{.store = make_store_entry(peer)};
   }
 
-  void compare_with_peer(Server& server) {
+  static pb::StoreEntry make_store_entry(const Server& server) {
+    pb::StoreEntry store;
+    store.set_store_id(get_store_id(server));
+    store.set_durable_position(server.disk->position);
+    return store;
+  }
+
+  std::function<Outcome()> compare_with_peer(Server& server, const Action& action) {
     Server& peer = get_peer(server);
-    const uint64_t term = server.disk->paired_term;
-    send_message(server.index, peer.index, peer.process,
-                 [this, &server, &peer, term, process = server.process,
-                  is_primary = server.disk->is_primary] {
-                   // An empty disk is another store, so the primary waits for a retirement.
-                   needs_operator_ |= is_primary && !peer.disk;
-                   if (!peer.disk || peer.process->is_paired) return;
-                   const bool has_term = peer.disk->paired_term == term;
-                   if (!has_term && !is_primary) return;
-                   send_message(peer.index, server.index, process,
-                                [&server, term, version = has_term ? peer.disk->writes.size() : 0,
-                                 position = peer.disk->position] {
-                                  server.process->comparison = {
-                                      term, compare_positions({server.disk->writes.size(), 0},
-                                                              {version, 0})};
-                                  server.process->standby_position = position;
-                                });
-                 });
+    const auto version = std::make_shared<uint64_t>();
+    const auto poll = start_call(server, peer.index, [=, this, &peer]() -> Result<PeerReply> {
+      // An empty disk is another store, so the primary waits for a retirement.
+      needs_operator_ |= action.accepts_lost_copy && !peer.disk;
+      const bool has_term = peer.disk && peer.disk->paired_term == action.term;
+      if (!peer.disk || peer.process->is_paired || (!has_term && !action.accepts_lost_copy))
+        return make_error(ErrorCode::kUnavailable, "the peer has no position");
+      if (!has_term) return PeerReply();
+      *version = peer.disk->writes.size();
+      return PeerReply{.store = make_store_entry(peer)};
+    });
+    return [&server, poll, version] {
+      Outcome outcome = poll();
+      if (outcome && *outcome)
+        (*outcome)->sync_state = compare_positions({server.disk->writes.size(), 0}, {*version, 0});
+      return outcome;
+    };
   }
 
-  void propose_change(Server& server, const pb::StandbyProposal& unsent) {
-    pb::StandbyProposal proposal = unsent;
-    proposal.mutable_standby_store()->set_store_id(get_peer(server).index);
-    proposal.mutable_standby_store()->set_durable_position(server.process->standby_position);
-    send_message(server.index, kDatabase, nullptr,
-                 [this, &server, proposal, position = server.disk->position] {
-                   if (!location::accepts_proposal(entries_.back(), server.name, proposal)) return;
-                   entries_.push_back(entries_.back());
-                   location::apply_proposal(entries_.back(), proposal, ++counter_);
-                   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
-                     server.registered_position = std::max(server.registered_position, position);
-                     get_peer(server).registered_position =
-                         proposal.standby_store().durable_position();
-                   }
-                   // The standby lost its disk after it had asked for the promotion.
-                   needs_operator_ |= proposal.change() == pb::STANDBY_CHANGE_PROMOTE &&
-                                      proposal.expected_term() == damage_term_ &&
-                                      entries_.back().store_id() == damaged_index_;
-                 });
+  std::function<Outcome()> propose_change(Server& server, const pb::StandbyProposal& proposal) {
+    const bool is_promotion = proposal.change() == pb::STANDBY_CHANGE_PROMOTE;
+    const bool is_takeover = is_promotion && !server.disk->is_primary;
+    check(!is_takeover || !is_stalled(server), "a stalled standby takes over");
+    return start_call(server, kDatabase, [=, this, &server, position = server.disk->position] {
+      if (!location::accepts_proposal(entries_.back(), server.name, proposal)) return PeerReply();
+      location::apply_proposal(add_entry(), proposal, ++counter_);
+      if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
+        server.registered_position = std::max(server.registered_position, position);
+        get_peer(server).registered_position = proposal.standby_store().durable_position();
+      }
+      // The standby lost its disk after it had asked for the promotion.
+      needs_operator_ |= is_promotion && proposal.expected_term() == damage_term_ &&
+                         entries_.back().store_id() == damaged_index_ + 1;
+      return PeerReply();
+    });
   }
 
   std::mt19937_64 random_;
   const Defect defect_;
   const size_t damaged_index_;  // The server whose disk may be damaged, if any.
-  StepCounts& step_counts_;
+  ActionCounts& action_counts_;
   TimePoint now_{1h};
   uint64_t counter_ = 0;  // For terms, positions and write IDs.
   std::array<Server, 2> servers_{Server{.index = 0, .name = "a"}, Server{.index = 1, .name = "b"}};
@@ -555,29 +644,15 @@ class StandbySimulation {
 };
 
 TEST(StandbySimulation, KeepsAcknowledgedWritesOnOneServingServer) {
-  StepCounts step_counts;
+  ActionCounts action_counts;
   run_seeds(3000, [&](uint64_t seed) {
-    EXPECT_EQ(StandbySimulation(seed, Defect::kNone, step_counts).run(), "");
+    EXPECT_EQ(StandbySimulation(seed, Defect::kNone, action_counts).run(), "");
   });
-  using enum PairStep;
-  for (const PairStep step : {kPair, kProposeEviction, kUnpair, kProposePromotion, kDemote,
-                              kComparePositions, kTakeOver, kActivate})
-    EXPECT_GT(step_counts[step], 0) << std::to_underlying(step);
-  RecordProperty("failover_count", std::to_string(step_counts[kActivate]));
-}
-
-// One seed in about 100,000 reaches this state.
-TEST(StandbySimulation, PromotedDiskThatWasRolledBackToAnEarlierPrimaryGoesOffline) {
-  pb::VolumeEntry entry;
-  entry.set_server("a");
-  entry.mutable_standby()->set_server("b");
-  entry.set_promoted_term(2);
-  entry.set_standby_term(4);
-  EXPECT_EQ(plan_pair_step("a", &entry, {.primary = {{.paired_term = 1}}}),
-            PairStep::kMarkRolledBack);
-  EXPECT_EQ(plan_pair_step("a", &entry,
-                           {.primary = {{.paired_term = 3, .currency = Currency::kCurrent}}}),
-            PairStep::kUnpair);
+  using enum ActionKind;
+  for (const ActionKind kind : {kPair, kUnpair, kDemote, kComparePositions, kStopServing,
+                                kCancelTransfer, kRevokeLease, kMarkRolledBack, kActivate})
+    EXPECT_GT(action_counts[kind], 0) << std::to_underlying(kind);
+  RecordProperty("failover_count", std::to_string(action_counts[kActivate]));
 }
 
 TEST(StandbySimulation, FindsPlantedDefects) {
@@ -589,10 +664,11 @@ TEST(StandbySimulation, FindsPlantedDefects) {
         std::pair(Defect::kFillsWithoutRegistration, "an acknowledged write is lost"),
         std::pair(Defect::kServesBeforeFirstEntry, "an acknowledged write is lost"),
         std::pair(Defect::kServesPastLease, "two servers serve"),
+        std::pair(Defect::kServesAfterAnnouncement, "two servers serve"),
         std::pair(Defect::kIgnoresClientLeases, "a client's cache is stale")}) {
-    StepCounts step_counts;
+    ActionCounts action_counts;
     uint64_t seed = 0;
-    while (seed < kMaxSeedCount && StandbySimulation(seed, defect, step_counts).run() != expected)
+    while (seed < kMaxSeedCount && StandbySimulation(seed, defect, action_counts).run() != expected)
       ++seed;
     EXPECT_LT(seed, kMaxSeedCount) << "defect " << std::to_underlying(defect);
   }

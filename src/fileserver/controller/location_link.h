@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "fileserver/reconciler/entry_cache.h"
+#include "fileserver/controller/entry_cache.h"
 #include "fileserver/volumes/context.h"
 #include "location_client/directory_follower.h"
 #include "location_client/location_client.h"
@@ -38,11 +38,18 @@ class LocationLink {
 
   // Returns once a majority has the positions that this server's stores have now. Never fails.
   Task<Result<>> register_positions();
+  // The same, and the database then knows that this process is about to stop.
+  Task<Result<>> register_stop() {
+    is_stopping_ = true;
+    return register_positions();
+  }
 
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }
   // Advances get_current_time, once a majority answers.
   void request_current_entries();
+  // Returns whether get_current_time has reached `start_time` before `deadline`.
+  Task<bool> confirm_entries_since(TimePoint start_time, TimePoint deadline = TimePoint::max());
 
   // Reports are sent in batches.
   Task<pb::VolumeResult> report_completion(pb::JobCompletion completion);
@@ -85,6 +92,7 @@ class LocationLink {
   client::LocationClient client_;
   Observer observer_;
   bool is_fetch_cancelled_ = false;
+  bool is_stopping_ = false;
   bool is_unregistered_ = false;            // As the refusal of a report has shown.
   std::pair<uint64_t, uint64_t> position_;  // Cell incarnation and log index of the entries.
   uint64_t database_id_ = 0;                // Of the entries.
@@ -93,6 +101,7 @@ class LocationLink {
   TimePoint current_time_{};
   TimePoint requested_time_ = Clock::now();
   Signal confirmation_requested_;
+  Condition confirmed_;
   std::deque<Completion<>> registration_waiters_;
   Signal registration_requested_;
 

@@ -1,4 +1,4 @@
-#include "fileserver/reconciler/load_reporter.h"
+#include "fileserver/controller/load_reporter.h"
 
 #include <algorithm>
 #include <cmath>
@@ -41,6 +41,7 @@ Task<> LoadReporter::send_reports(const rpc::Server& server) {
     co_await context_.loop.sleep_for(kReportInterval);
     const TimePoint now = Clock::now();
     update_loads(now - std::exchange(start_time, now));
+    probes_.start_probes();
     pb::ServerStatus status;
     server.collect_status(status);
     const bool is_saturated =
@@ -61,10 +62,12 @@ Task<> LoadReporter::send_reports(const rpc::Server& server) {
 void LoadReporter::update_loads(Duration interval) {
   loads_.clear();
   total_load_ = 0;
+  const TimePoint now = Clock::now();
   for (const auto& [key, cost] : context_.table.get_load_meter().take_costs()) {
     const Result<LocalVolume*> local = context_.volumes.find_volume(std::to_underlying(key.volume));
     if (!local) continue;
     (key.is_release ? (*local)->release_call_cost : (*local)->read_write_call_cost) += cost;
+    if (!key.is_release) (*local)->read_write_load.add_cost(cost, now);
     const auto load = static_cast<uint64_t>(cost / to_seconds(interval));
     loads_.push_back({*local, key.is_release, load});
     total_load_ += load;
@@ -86,6 +89,20 @@ pb::ReportLoad::Request LoadReporter::make_report(bool is_saturated) const {
     release.set_used_bytes(local->replica.volume->get_info().usage.used_bytes);
     if (report.releases_size() == kMaxReportedReleaseCount) break;
   }
+  for (const ServedPartition* partition : context_.volumes.get_partitions()) {
+    if (partition->is_retired()) continue;
+    const pb::StoreEntry store = partition->make_store_entry();
+    pb::PartitionReport& described = *report.add_partitions();
+    described.set_store_id(store.store_id());
+    described.set_capacity_bytes(store.capacity_bytes());
+    described.set_used_bytes(store.used_bytes());
+    described.set_write_latency_us(
+        std::chrono::ceil<std::chrono::microseconds>(probes_.get_write_latency(*partition))
+            .count());
+    described.set_is_failed(!partition->check_usable() || is_partition_stuck(partition));
+  }
+  probes_.add_peers(report);
+  complete_report_(report);
   return report;
 }
 

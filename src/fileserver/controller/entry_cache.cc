@@ -1,4 +1,4 @@
-#include "fileserver/reconciler/entry_cache.h"
+#include "fileserver/controller/entry_cache.h"
 
 #include <fcntl.h>
 #include <unistd.h>

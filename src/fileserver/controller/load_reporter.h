@@ -1,17 +1,23 @@
 #pragma once
 
+#include <functional>
+#include <utility>
 #include <vector>
 
-#include "fileserver/reconciler/location_link.h"
+#include "fileserver/controller/latency_probes.h"
+#include "fileserver/controller/location_link.h"
 #include "proto/placement.pb.h"
 
 namespace cellfs::fileserver {
 
 // Tells the location members and the operator whether this server is saturated, and by which
-// volumes. Used only on the manager's loop.
+// volumes. The planner also learns the state of its disks. Used only on the manager's loop.
 class LoadReporter {
  public:
-  LoadReporter(Context& context, const LocationLink& link) : context_(context), link_(link) {}
+  using ReportHook = std::function<void(pb::ReportLoad::Request&)>;
+
+  LoadReporter(Context& context, const LocationLink& link, ReportHook complete_report)
+      : context_(context), link_(link), complete_report_(std::move(complete_report)) {}
 
   // `server` serves the file calls, and has started. Never returns.
   Task<> send_reports(const rpc::Server& server);
@@ -30,6 +36,8 @@ class LoadReporter {
 
   Context& context_;
   const LocationLink& link_;
+  const ReportHook complete_report_;
+  LatencyProbes probes_{context_};
   uint64_t total_load_ = 0;
   std::vector<VolumeLoad> loads_;  // Of the last interval, in descending order.
   double saturated_fraction_ = 0;  // A moving mean.

@@ -1,10 +1,11 @@
-// The metrics and problems of a StandbyCoordinator.
-#include "fileserver/reconciler/standby_coordinator.h"
+// The metrics, problems and reports of a ControllerHost.
+#include "fileserver/controller/controller_host.h"
 #include "fileserver/volumes/volume_status.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 
-void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
+void ControllerHost::collect_status(pb::ServerStatus& status) const {
   const std::string& server = context_.self.name;
   const std::set<std::string> same_zone_servers = context_.peers.list_servers_in_zone_of(server);
   const bool has_current_entries = location_.get_current_time() != TimePoint{};
@@ -42,6 +43,41 @@ void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
   add_volume_problem(status, same_zone, "volumes whose standby is in their own zone",
                      "When the other zone's servers run, run `cellfs balance`, or `cellfs volume "
                      "add-standby` for one volume.");
+}
+
+void ControllerHost::add_fills(pb::ReportLoad::Request& report) const {
+  constexpr size_t kMaxFillCount = 512;
+  struct Fill {
+    bool is_failing = false;
+    double load = 0;
+    Duration failure_duration{};
+    const LocalVolume* local = nullptr;
+  };
+  const TimePoint now = Clock::now();
+  std::vector<Fill> fills;
+  for (const ControlledVolume* volume : filling_volumes_) {
+    const LocalVolume& local = volume->local;
+    if (!local.entry || !local.read_write) continue;
+    const FillHistory& history = volume->controller.get_fill_history();
+    const bool is_attempted = history.get_server() == get_fill_target(*local.entry) &&
+                              !volume->controller.is_running(Lane::kTransfer);
+    const Duration failure_duration = is_attempted ? history.get_failure_duration(now) : 0s;
+    fills.push_back({failure_duration >= kMaxFailureDuration, local.read_write_load.get_load(now),
+                     failure_duration, &local});
+  }
+  const auto reported = std::span(fills).first(std::min(fills.size(), kMaxFillCount));
+  std::ranges::partial_sort(fills, fills.begin() + std::ssize(reported), std::greater(),
+                            [](const Fill& fill) { return std::pair(fill.is_failing, fill.load); });
+  for (const Fill& fill : reported) {
+    pb::FillReport& described = *report.add_fills();
+    described.set_volume_id(std::to_underlying(fill.local->id));
+    described.set_stored_bytes(
+        volume::estimate_stored_bytes(fill.local->read_write.volume->get_info().usage));
+    described.set_load(static_cast<uint64_t>(fill.load));
+    described.set_target_server(get_fill_target(*fill.local->entry));
+    described.set_failure_ms(to_milliseconds(fill.failure_duration));
+  }
+  report.set_fills_next_standby(true);
 }
 
 }  // namespace cellfs::fileserver

@@ -1,4 +1,4 @@
-#include "fileserver/reconciler/location_link.h"
+#include "fileserver/controller/location_link.h"
 
 #include "auth/token.h"
 #include "base/log.h"
@@ -149,6 +149,13 @@ void LocationLink::request_current_entries() {
   confirmation_requested_.notify();
 }
 
+Task<bool> LocationLink::confirm_entries_since(TimePoint start_time, TimePoint deadline) {
+  if (current_time_ < start_time) request_current_entries();
+  while (current_time_ < start_time && Clock::now() < deadline)
+    co_await confirmed_.wait_until(context_.loop, deadline);
+  co_return current_time_ >= start_time;
+}
+
 Task<pb::VolumeResult> LocationLink::report_completion(pb::JobCompletion completion) {
   const Completion<pb::VolumeResult> result;
   completions_.push_back({std::move(completion), result});
@@ -244,8 +251,9 @@ Task<> LocationLink::confirm_entries() {
       co_await confirmation_requested_.wait_for(context_.loop, kIdleWait);
     } else if (!co_await fetch_committed_entries()) {
       co_await context_.loop.sleep_for(kRetryInterval);
-    } else if (std::exchange(current_time_, start_time) == TimePoint{}) {
-      observer_.on_current();
+    } else {
+      if (std::exchange(current_time_, start_time) == TimePoint{}) observer_.on_current();
+      confirmed_.notify_all(context_.loop);
     }
   }
 }
@@ -350,6 +358,7 @@ pb::ServerEntry LocationLink::make_server_entry() const {
   entry.set_control_address(node_.control_address);
   entry.set_supervisor_address(node_.supervisor_address);
   entry.set_zone(node_.zone);
+  entry.set_is_stopping(is_stopping_);
   entry.set_token_key_id(token_key_id_);
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {
     *entry.add_stores() = partition->make_store_entry();
@@ -366,6 +375,7 @@ void LocationLink::observe_servers(const pb::ListServers::Reply& reply) {
 void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
   if (server.kind() == pb::SERVER_KIND_FILE) {
+    context_.peers.set_stopping(server.name(), server.is_stopping());
     context_.peers.set_zone(server.name(), server.zone(),
                             !server.is_draining() &&
                                 !std::ranges::all_of(server.stores(), &pb::StoreEntry::is_retired));

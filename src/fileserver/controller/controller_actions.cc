@@ -1,0 +1,318 @@
+// How a ControllerHost executes a controller's actions.
+#include "base/log.h"
+#include "fileserver/controller/controller_host.h"
+#include "fileserver/jobs/cancellation.h"
+#include "fileserver/jobs/pull.h"
+#include "fileserver/standby/fill.h"
+#include "volume/size_estimate.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kComparisonTimeout = 2s;
+constexpr uint64_t kMaxShortFillBytes = 4 * kMiB;
+constexpr size_t kMaxLoggedRetryCount = 7;
+
+FillLength estimate_fill_length(const LocalVolume& local) {
+  const pb::StandbyEntry& standby = local.entry->standby();
+  const bool is_catch_up = !standby.is_in_sync() && standby.store_id() != 0 &&
+                           volume::find_snapshot(*local.read_write.get_metadata(), kStandbyLabel);
+  const uint64_t byte_count =
+      volume::estimate_stored_bytes(local.read_write.volume->get_info().usage);
+  return is_catch_up || byte_count <= kMaxShortFillBytes ? FillLength::kShort : FillLength::kLong;
+}
+
+void log_failure(const LocalVolume& local, const Action& action, const Error& error) {
+  if (action.lane == Lane::kTransfer) {
+    if (error.code != ErrorCode::kBusy && error.code != ErrorCode::kCancelled)
+      log_warning("cannot fill the standby of volume {}: {}", local.get_name(), error.message);
+  } else if (action.kind == ActionKind::kRunStep) {
+    if (action.retry_count <= kMaxLoggedRetryCount)
+      log_warning("volume {}: {}", local.get_name(), error.message);
+  } else if (action.retry_count == 0 && !is_transient(error)) {
+    log_warning("standby of volume {}: {}", local.get_name(), error.message);
+  }
+}
+
+Task<> confirm_entries(LocationLink& location) {
+  co_await location.confirm_entries_since(Clock::now());
+}
+
+// An eviction must neither fail nor wait, so this does nothing where a snapshot could.
+Result<> take_eviction_snapshot(volume::Transaction& transaction) {
+  const pb::VolumeMetadata& metadata = transaction.get_metadata();
+  const auto& snapshots = metadata.snapshots();
+  if (metadata.has_lost_metadata() || metadata.has_staging() ||
+      !metadata.erasing_inodes().empty() || snapshots.empty() ||
+      snapshots.size() >= volume::kMaxSnapshotCount ||
+      snapshots.rbegin()->volume_version() == transaction.get_usage().version) {
+    return {};
+  }
+  TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+  return transaction.set_label(kEvictionLabel, SnapshotId{pin->id()});
+}
+
+}  // namespace
+
+void ControllerHost::start_action(ControlledVolume& volume, const Action& action) {
+  LocalVolume& local = volume.local;
+  // After a failure of these two commits, the older base stays.
+  const auto ignore_result = [](const Result<>&) {};
+  switch (action.kind) {
+    case ActionKind::kRequestEntries:
+      return await_condition(volume, volume.awaits_confirmation, confirm_entries(location_));
+    case ActionKind::kAwaitEntrySave:
+      return await_condition(volume, volume.awaits_entry_save,
+                             location_.get_cache().wait_for_write());
+    case ActionKind::kRequestFillPermit:
+      return fill_queue_.request_permit(local.id, estimate_fill_length(local),
+                                        local.read_write_load.get_load(Clock::now()));
+    case ActionKind::kReleaseFillPermit:
+      return fill_queue_.release_permit(local.id);
+    case ActionKind::kCancelTransfer:
+      volume.is_transfer_cancelled = true;
+      return;
+    case ActionKind::kRegisterPairing:
+      spawn_task(location_.register_positions(), [this, &volume, term = action.term](const auto&) {
+        deliver_event(volume, PairingRegistered{term});
+      });
+      return;
+    case ActionKind::kStartShipping:
+      volume.mirrored->get_mirror().make_synchronous();
+      return shipper_.start_shipment(volume.mirrored->shipment);
+    case ActionKind::kAdvanceBase:
+      spawn_task(advance_standby_base(context_, local.read_write), ignore_result);
+      return;
+    case ActionKind::kDropBase:
+      spawn_task(drop_standby_base(context_, local.read_write), ignore_result);
+      return;
+    case ActionKind::kFailMirror:
+      log_warning("the standby of volume {} is damaged", local.get_name());
+      return volume.mirrored->get_mirror().mark_failed();
+    case ActionKind::kStopServing:
+      return stop_serving(volume);
+    case ActionKind::kRevokeLease:
+      return copies_.get_grantor(local.id).revoke();
+    case ActionKind::kDetachStandby:
+      return copies_.detach_copy(local.id);
+    default:
+      spawn_task(run_action(volume, action), [this, &volume, action](Result<PeerReply> result) {
+        if (!result) log_failure(volume.local, action, result.error());
+        deliver_event(volume, ActionEnded{*action.lane, std::move(result)});
+      });
+  }
+}
+
+void ControllerHost::await_condition(ControlledVolume& volume, bool& is_waiting, Task<> task) {
+  if (std::exchange(is_waiting, true)) return;
+  spawn_task(std::move(task), [this, &volume, &is_waiting] {
+    is_waiting = false;
+    schedule_volume(volume);
+  });
+}
+
+Task<Result<PeerReply>> ControllerHost::run_action(ControlledVolume& volume, Action action) {
+  const LocalVolume& local = volume.local;
+  switch (action.kind) {
+    case ActionKind::kFill:
+    case ActionKind::kFillNext:
+      co_return co_await run_fill(volume, action);
+    case ActionKind::kComparePositions:
+      co_return co_await compare_with_peer(local, action);
+    case ActionKind::kAnnouncePromotion:
+      co_return co_await announce_promotion(local.entry->standby().server(), local.entry,
+                                            /*has_stopped_serving=*/false);
+    default:
+      CO_TRY(co_await run_local_action(volume, action));
+      co_return PeerReply();
+  }
+}
+
+Task<Result<>> ControllerHost::run_local_action(ControlledVolume& volume, const Action& action) {
+  LocalVolume& local = volume.local;
+  switch (action.kind) {
+    case ActionKind::kPair:
+      co_return co_await pair_copy(volume);
+    case ActionKind::kUnpair:
+      co_return co_await unpair_copy(volume, action.is_outage);
+    case ActionKind::kDemote:
+      co_return co_await demote_copy(volume);
+    case ActionKind::kMarkRolledBack:
+      CO_TRY(co_await run_step(context_, local, Step::kMarkRolledBack, local.get_facts()));
+      co_return {};
+    case ActionKind::kPropose:
+      co_return co_await propose_change(local, action.proposal);
+    case ActionKind::kActivate:
+      CO_TRY(co_await copies_.activate_copy(local, action.is_current, action.inherits_leases));
+      log_info("volume {} has failed over to this server", local.get_name());
+      ++failover_count_;
+      co_return {};
+    case ActionKind::kDropStandby:
+      co_return co_await drop_standby_copy(local);
+    default:
+      CHECK(action.kind == ActionKind::kRunStep);
+      co_return co_await jobs_.run_planned_step(local, action.step, action.lane == Lane::kReplica);
+  }
+}
+
+Task<Result<>> ControllerHost::propose_change(LocalVolume& local, pb::StandbyProposal proposal) {
+  if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC)
+    *proposal.mutable_primary_store() = local.read_write.partition->make_store_entry();
+  // Only a commit shows that the disk still works.
+  if (proposal.change() == pb::STANDBY_CHANGE_DROP_FORMER)
+    CO_TRY(co_await context_.volumes.commit_state(local, local.read_write, [](pb::CopyState&) {}));
+  co_return co_await proposals_.propose_change(std::move(proposal));
+}
+
+Task<Result<PeerReply>> ControllerHost::run_fill(ControlledVolume& volume, const Action& action) {
+  LocalVolume& local = volume.local;
+  const StoredCopy copy = local.read_write;
+  const std::shared_ptr<StandbyLink> link = volume.fill_link;
+  volume.is_transfer_cancelled = false;
+  const auto check_status = [&]() -> Result<> {
+    if (!volume.is_transfer_cancelled && local.read_write.volume == copy.volume) return {};
+    return make_error(ErrorCode::kCancelled, "a job or a later term has superseded the fill");
+  };
+  const FillTarget target{link, action.term, link->allocate_attachment_id(), check_status};
+  if (action.kind == ActionKind::kFillNext) {
+    CO_TRY(co_await fill_next_standby(context_, local, target));
+    co_return PeerReply();
+  }
+  CO_TRY_ASSIGN(std::string address, context_.peers.get_address(action.server));
+  const auto mirrored = std::make_shared<MirroredVolume>(
+      MirroredVolume{.id = local.id,
+                     .term = action.term,
+                     .copy = copy,
+                     .shipment = shipper_.create_shipment(local.id, target.attachment_id,
+                                                          {action.server, std::move(address)})});
+  CO_TRY(co_await fill_standby(context_, local, target, mirrored, action.needs_full_copy));
+  volume.mirror_link = link;
+  volume.mirrored = mirrored;
+  co_return PeerReply{.store = mirrored->standby_store};
+}
+
+Task<Result<>> ControllerHost::pair_copy(ControlledVolume& volume) {
+  LocalVolume& local = volume.local;
+  const MirroredVolume& mirrored = *volume.mirrored;
+  local.standby_lease_expiry = volume.mirror_link->get_lease_expiry();
+  return context_.volumes.commit_state(local, mirrored.copy, [mirrored](pb::CopyState& state) {
+    mark_paired(state, mirrored.term, *mirrored.copy.partition);
+    state.mutable_paired_standby()->set_server(mirrored.shipment->standby.name);
+    state.mutable_paired_standby()->set_store_id(mirrored.standby_store.store_id());
+  });
+}
+
+void ControllerHost::stop_serving(ControlledVolume& volume) {
+  const auto end = std::make_shared<ServiceEnd>(volume.mirrored ? volume.mirrored->term : 0);
+  if (volume.mirrored) volume.service_end = end;
+  volume.local.standby_lease_expiry.reset();
+  context_.volumes.publish_volume(volume.local);
+  spawn_task(break_callbacks(context_, volume.local.id), [this, &volume, end] {
+    end->has_ended_callbacks = true;
+    volume.stepped.notify_all(context_.loop);
+  });
+  context_.files.break_release_callbacks(volume.local.id);
+  detach_mirror(volume, /*is_acknowledgeable=*/false);
+}
+
+void ControllerHost::detach_mirror(ControlledVolume& volume, bool is_acknowledgeable) {
+  const std::shared_ptr<MirroredVolume> mirrored = std::move(volume.mirrored);
+  if (!mirrored) return;
+  std::exchange(volume.mirror_link, nullptr)->remove_volume(mirrored);
+  mirrored->shipment->is_active = false;
+  mirrored->get_mirror().detach(is_acknowledgeable);
+}
+
+Task<Result<>> ControllerHost::unpair_copy(ControlledVolume& volume, bool is_outage) {
+  LocalVolume& local = volume.local;
+  detach_mirror(volume, /*is_acknowledgeable=*/true);
+  Result<> result;
+  if (local.is_paired()) {
+    local.eviction_used_bytes = local.read_write.volume->get_info().usage.used_bytes;
+    result =
+        co_await context_.volumes.commit(local.read_write, [=](volume::Transaction& transaction) {
+          mark_unpaired(transaction);
+          return is_outage ? take_eviction_snapshot(transaction) : Result<>();
+        });
+    eviction_count_ += result.has_value();
+  }
+  local.standby_lease_expiry.reset();
+  context_.volumes.publish_volume(local);
+  co_return result;
+}
+
+// The commits that the standby lacks were never acknowledged. The next fill discards them.
+Task<Result<>> ControllerHost::demote_copy(ControlledVolume& volume) {
+  LocalVolume& local = volume.local;
+  const std::shared_ptr<const MirroredVolume> mirrored = volume.mirrored;
+  stop_serving(volume);
+  // The standby may reach neither the database nor this server.
+  if (mirrored && local.entry && local.entry->promoted_term() == mirrored->term) {
+    ++announcement_count_;
+    spawn_task(announce_promotion(mirrored->shipment->standby.name, local.entry,
+                                  /*has_stopped_serving=*/true),
+               [this](const auto&) { --announcement_count_; });
+  }
+  // A tool would keep renewing its claim, which blocks mutations if the volume returns.
+  for (const ClaimGrant& grant : context_.claims.list_claims()) {
+    if (grant.request.volume == local.id && grant.request.connection != nullptr)
+      context_.claims.release_claim(local.id, grant.fencing_number);
+  }
+  CO_TRY(co_await copies_.demote_copy(local));
+  const bool has_other_primary = local.entry && local.entry->server() != context_.self.name;
+  if (const auto primary =
+          context_.peers.get_channel(has_other_primary ? local.entry->server() : "")) {
+    pb::Redirect redirect;
+    redirect.set_server(local.entry->server());
+    redirect.set_address((*primary)->get_endpoint().address);
+    redirect.set_generation(local.entry->generation());
+    local.set_redirect(std::move(redirect));
+  }
+  context_.volumes.publish_volume(local);
+  co_return {};
+}
+
+// A removal that stalls continues in the background, so that it does not block a primary's steps.
+// It holds the standby's lock until it ends.
+Task<Result<>> ControllerHost::drop_standby_copy(LocalVolume& local) {
+  return run_interruptible(context_.loop, copies_.drop_copy(local), [this, &local]() -> Result<> {
+    if (!local.read_write || !copies_.has_stalled_copy(local)) return {};
+    return make_error(ErrorCode::kUnavailable, "the disk of the former standby is stalled");
+  });
+}
+
+Task<Result<PeerReply>> ControllerHost::compare_with_peer(const LocalVolume& local,
+                                                          const Action& action) {
+  const pb::VolumeEntry& entry = *local.entry;
+  const StoredCopy copy = local.is_paired() ? local.read_write : local.standby;
+  const pb::CopyState state = copy.get_state();
+  pb::GetPairPosition::Request request;
+  request.set_volume_id(entry.id());
+  request.set_term(state.paired_term());
+  std::string server =
+      entry.server() == context_.self.name ? get_former_primary(entry).server() : entry.server();
+  if (local.is_paired()) {
+    const pb::StandbyEntry& standby = *find_paired_standby(entry, state);
+    server = standby.server();
+    if (action.accepts_lost_copy) request.set_store_id(standby.store_id());
+  }
+  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
+  CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::GetPairPosition>(
+                                      request, Clock::now() + kComparisonTimeout));
+  co_return PeerReply{
+      .sync_state = compare_positions(get_pair_position(copy), {reply.version(), reply.epoch()}),
+      .store = reply.store()};
+}
+
+Task<Result<PeerReply>> ControllerHost::announce_promotion(
+    std::string server, std::shared_ptr<const pb::VolumeEntry> entry, bool has_stopped_serving) {
+  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
+  pb::AnnouncePromotion::Request request;
+  *request.mutable_volume() = *entry;
+  request.set_has_stopped_serving(has_stopped_serving);
+  CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::AnnouncePromotion>(
+                                      request, Clock::now() + kStandbyLeaseDuration));
+  co_return PeerReply{.has_ended_callbacks = reply.has_ended_callbacks()};
+}
+
+}  // namespace cellfs::fileserver
