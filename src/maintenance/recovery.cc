@@ -4,6 +4,7 @@
 
 #include "base/repeated_field.h"
 #include "base/units.h"
+#include "location_client/surviving_copy.h"
 #include "maintenance/partitions.h"
 #include "maintenance/promotion.h"
 #include "maintenance/release_copies.h"
@@ -55,6 +56,20 @@ Task<> add_survivors(Tool& tool, const pb::ServerEntry& server, Survivors& survi
       add_context(listed.error(), "a newer copy may survive on a partition that is not retired");
 }
 
+// A primary that has restarted with a standby is offline until its adoption, but is not lost.
+Task<> add_withheld_survivors(Tool& tool, const std::vector<pb::VolumeEntry>& entries,
+                              Survivors& survivors) {
+  const CopyListing listing = co_await list_stored_copies(tool);
+  for (const auto& [server, copy] : listing.copies) {
+    const auto entry =
+        std::ranges::lower_bound(entries, copy.volume_id(), {}, &pb::VolumeEntry::id);
+    if (!copy.is_standby() && entry != entries.end() && entry->id() == copy.volume_id() &&
+        client::accepts_surviving_copy(*entry, copy.incarnation(), copy.store_id())) {
+      survivors.servers_by_volume_id.emplace(copy.volume_id(), server);
+    }
+  }
+}
+
 // Lists the entries once the surviving copies are adopted, or their adoption makes no progress.
 Task<Result<std::vector<pb::VolumeEntry>>> list_entries_after_adoption(Tool& tool,
                                                                        Survivors& survivors) {
@@ -68,6 +83,7 @@ Task<Result<std::vector<pb::VolumeEntry>>> list_entries_after_adoption(Tool& too
       std::vector<Task<>> listings;
       for (const auto& [name, server] : tool.get_servers())
         listings.push_back(add_survivors(tool, server, survivors));
+      listings.push_back(add_withheld_survivors(tool, entries, survivors));
       co_await wait_for_all(std::move(listings));
     }
     const ptrdiff_t pending_count = std::ranges::count_if(

@@ -308,6 +308,7 @@ def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
     wait_for_standby(cell, name)
     cell.kill_node("file-0")
     copy_disk(cell, "location-0", tmp_path / "location-0")
+    cell.kill_node("file-2")  # After a planned stop, it would know of its eviction.
     stop_supervisor_without_evidence(cell, "file-2")
     cell.write_file(f"{name}:/file", b"new")
     roll_back_with_silent_file_server(cell, tmp_path)

@@ -101,7 +101,7 @@ def test_many_standbys_catch_up_by_difference_at_once(cell):
 def test_client_connects_to_the_standby_before_its_promotion(start_cell):
     cell = start_cell(file_servers=3)
     name = create_pair(cell)
-    for node in ("location-0", "location-1", "file-1"):
+    for node in ("location-0", "location-1", "file-0", "file-1"):
         cell.kill_node(node)
     wait_until(lambda: fetch_metrics(cell, "file-2")["cellfs_rpc_connections"] == 0)
     with cell.start_command("file", "ls", f"{name}:/") as listing:

@@ -14,7 +14,6 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
-from support.known_issues import check_known_issue
 from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
                              show_volume, wait_for_jobs, wait_for_standby)
@@ -311,7 +310,6 @@ def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
         assert "named" in list_snapshot_names(cell, name)
 
 
-@pytest.mark.known_issue("a mount with an open file confirms the handover too late", is_race=True)
 def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
     name = create_volume_with_standby(cell, "file-0", "file-1")
     cell.write_file(f"{name}:/file", b"contents")
@@ -322,5 +320,4 @@ def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount
         start_time = time.monotonic()
         cell.run("file", "mkdir", f"{name}:/directory")
         duration_s = time.monotonic() - start_time
-    with check_known_issue():
-        assert duration_s < 3
+    assert duration_s < 3

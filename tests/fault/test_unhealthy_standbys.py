@@ -6,9 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cell import poll_until, wait_until
+from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.known_issues import check_known_issue
 from support.monitoring import fetch_metrics
 from support.node_firewall import NodeFirewall
 from support.volumes import create_pair, show_volume
@@ -158,28 +157,23 @@ def test_status_waits_for_a_standby_that_cannot_catch_up(start_cell, tmp_path):
     assert show_volume(cell, name)["standby"]["is_in_sync"]
 
 
-@pytest.mark.known_issue("a planned stop counts as the loss of the server")
-def test_planned_stop_rebuilds_no_standby(start_cell):
-    cell = start_cell(file_servers=3, location_servers=1)
-    name = create_pair(cell)
-    cell.run("server", "stop", "file-2")
-    is_replaced = poll_until(lambda: show_volume(cell, name)["standby"]["server"] != "file-2",
-                             timeout_s=90)
-    with check_known_issue():
-        assert not is_replaced
+@pytest.mark.parametrize("slow_role", ["primary", "standby"])
+def test_slow_disk_loses_its_copy(start_cell, tmp_path, slow_role):
+    disk = FaultyDisk(start_cell(file_servers=3, location_servers=1), tmp_path)
+    cell = disk.cell
+    servers = [FAULTY_SERVER, HEALTHY_SERVER]
+    primary, standby = servers if slow_role == "primary" else reversed(servers)
+    name = cell.create_volume("--server", primary)
+    cell.run("volume", "add-standby", name, standby)
+    disk.write_settings(sync_delay_us=300_000)
+    cell.write_file(f"{name}:/file", b"contents")
 
+    def has_left_the_slow_disk():
+        volume = show_volume(cell, name)
+        return (volume["server"], volume["standby"]["server"], volume["standby"]["is_in_sync"]) == (
+            HEALTHY_SERVER, "file-2", True)
 
-@pytest.mark.known_issue("only a commit of over 1.6 s counts as a failure", is_race=True)
-def test_slow_disk_of_a_standby_does_not_keep_delaying_writes(start_cell, tmp_path):
-    disk = FaultyDisk(start_cell(file_servers=2, location_servers=1), tmp_path)
-    name = disk.cell.create_volume("--server", HEALTHY_SERVER)
-    disk.cell.run("volume", "add-standby", name, FAULTY_SERVER)
-    disk.write_settings(sync_delay_us=700_000)
-    durations_s = []
-    for index in range(15):
-        start_time = time.monotonic()
-        disk.cell.run("file", "mkdir", f"{name}:/{index}")
-        durations_s.append(time.monotonic() - start_time)
+    wait_until(has_left_the_slow_disk, timeout_s=120)
+    assert b"slow" in cell.run("status", status=None).stdout
+    assert cell.read_file(f"{name}:/file") == b"contents"
     disk.write_settings()
-    with check_known_issue():
-        assert min(durations_s) < 0.7

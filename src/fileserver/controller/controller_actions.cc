@@ -95,6 +95,8 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
       return copies_.get_grantor(local.id).revoke();
     case ActionKind::kDetachStandby:
       return copies_.detach_copy(local.id);
+    case ActionKind::kEndInheritedLeases:
+      return context_.files.end_inherited_leases(local.id);
     default:
       spawn_task(run_action(volume, action), [this, &volume, action](Result<PeerReply> result) {
         if (!result) log_failure(volume.local, action, result.error());
@@ -119,9 +121,12 @@ Task<Result<PeerReply>> ControllerHost::run_action(ControlledVolume& volume, Act
       co_return co_await run_fill(volume, action);
     case ActionKind::kComparePositions:
       co_return co_await compare_with_peer(local, action);
-    case ActionKind::kAnnouncePromotion:
-      co_return co_await announce_promotion(local.entry->standby().server(), local.entry,
-                                            /*has_stopped_serving=*/false);
+    case ActionKind::kAnnouncePromotion: {
+      pb::AnnouncePromotion::Request request;
+      *request.mutable_volume() = *local.entry;
+      request.set_accepts_late_callback_end(true);
+      co_return co_await announce_promotion(local.entry->standby().server(), std::move(request));
+    }
     default:
       CO_TRY(co_await run_local_action(volume, action));
       co_return PeerReply();
@@ -207,9 +212,9 @@ void ControllerHost::stop_serving(ControlledVolume& volume) {
   if (volume.mirrored) volume.service_end = end;
   volume.local.standby_lease_expiry.reset();
   context_.volumes.publish_volume(volume.local);
-  spawn_task(break_callbacks(context_, volume.local.id), [this, &volume, end] {
+  context_.files.break_volume_callbacks(volume.local.id, [this, &volume, end] {
     end->has_ended_callbacks = true;
-    volume.stepped.notify_all(context_.loop);
+    context_.loop.post([this, &volume] { volume.stepped.notify_all(context_.loop); });
   });
   context_.files.break_release_callbacks(volume.local.id);
   detach_mirror(volume, /*is_acknowledgeable=*/false);
@@ -248,10 +253,8 @@ Task<Result<>> ControllerHost::demote_copy(ControlledVolume& volume) {
   stop_serving(volume);
   // The standby may reach neither the database nor this server.
   if (mirrored && local.entry && local.entry->promoted_term() == mirrored->term) {
-    ++announcement_count_;
-    spawn_task(announce_promotion(mirrored->shipment->standby.name, local.entry,
-                                  /*has_stopped_serving=*/true),
-               [this](const auto&) { --announcement_count_; });
+    spawn_task(announce_service_end(volume, mirrored->shipment->standby.name, *local.entry,
+                                    /*is_stop_known=*/false));
   }
   // A tool would keep renewing its claim, which blocks mutations if the volume returns.
   for (const ClaimGrant& grant : context_.claims.list_claims()) {
@@ -304,12 +307,28 @@ Task<Result<PeerReply>> ControllerHost::compare_with_peer(const LocalVolume& loc
       .store = reply.store()};
 }
 
-Task<Result<PeerReply>> ControllerHost::announce_promotion(
-    std::string server, std::shared_ptr<const pb::VolumeEntry> entry, bool has_stopped_serving) {
-  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
+// A mount with open files confirms the end of its callbacks only once it has new ones. So the new
+// primary serves reads before that, and its acknowledgements wait for the second announcement.
+Task<> ControllerHost::announce_service_end(ControlledVolume& volume, std::string server,
+                                            pb::VolumeEntry entry, bool is_stop_known) {
+  const std::shared_ptr<ServiceEnd> end = volume.service_end;
+  if (std::exchange(end->is_announcing, true)) co_return;
+  ++announcement_count_;
   pb::AnnouncePromotion::Request request;
-  *request.mutable_volume() = *entry;
-  request.set_has_stopped_serving(has_stopped_serving);
+  *request.mutable_volume() = std::move(entry);
+  request.set_has_stopped_serving(true);
+  // After a failure, the new primary waits for the leases to expire.
+  if (!is_stop_known && !end->has_ended_callbacks)
+    std::ignore = co_await announce_promotion(server, request);
+  while (!end->has_ended_callbacks) co_await volume.stepped.wait_until(context_.loop);
+  request.set_has_ended_callbacks(true);
+  std::ignore = co_await announce_promotion(std::move(server), std::move(request));
+  --announcement_count_;
+}
+
+Task<Result<PeerReply>> ControllerHost::announce_promotion(std::string server,
+                                                           pb::AnnouncePromotion::Request request) {
+  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
   CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::AnnouncePromotion>(
                                       request, Clock::now() + kStandbyLeaseDuration));
   co_return PeerReply{.has_ended_callbacks = reply.has_ended_callbacks()};

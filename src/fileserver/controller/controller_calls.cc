@@ -5,7 +5,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 1s;
-// For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
+// For this long, reads wait so that a standby of 0.5.0 need not hold acknowledgements for a lease.
 constexpr Duration kMaxCallbackWait = 500ms;
 
 }  // namespace
@@ -73,7 +73,7 @@ ReplyTask<pb::AnnouncePromotion> ControllerHost::handle_announcement(
   if (volume->mirrored && caller == volume->mirror_link->get_server())
     deliver_event(*volume, StandbyPromoted{term});
   if (request.has_stopped_serving() && caller == promoted.standby().server())
-    deliver_event(*volume, PrimaryStopped{term});
+    deliver_event(*volume, PrimaryStopped{term, request.has_ended_callbacks()});
   // An entry from before a vouch would miss this server's reports.
   if (const auto entry = volume->local.entry;
       entry && entry->standby_term() == term && entry->standby().is_in_sync() &&
@@ -85,11 +85,14 @@ ReplyTask<pb::AnnouncePromotion> ControllerHost::handle_announcement(
   if (!end || end->term != term) {
     co_return make_error(ErrorCode::kNotFound, "this process was not the primary of term {}", term);
   }
-  const TimePoint deadline = end->time + kMaxCallbackWait;
+  const TimePoint deadline =
+      end->time + (request.accepts_late_callback_end() ? 0s : kMaxCallbackWait);
   while (!end->has_ended_callbacks && Clock::now() < deadline)
     co_await volume->stepped.wait_until(context_.loop, deadline);
   pb::AnnouncePromotion::Reply reply;
   reply.set_has_ended_callbacks(end->has_ended_callbacks);
+  if (!reply.has_ended_callbacks() && request.accepts_late_callback_end())
+    spawn_task(announce_service_end(*volume, caller, promoted, /*is_stop_known=*/true));
   co_return reply;
 }
 

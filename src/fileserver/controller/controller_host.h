@@ -3,6 +3,7 @@
 // the manager's loop.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -47,7 +48,8 @@ class ControllerHost final : public StandbyControl {
   struct ServiceEnd {
     uint64_t term = 0;
     TimePoint time = Clock::now();
-    bool has_ended_callbacks = false;
+    std::atomic<bool> has_ended_callbacks = false;
+    bool is_announcing = false;  // That, once it holds.
   };
 
   // A controller, and the resources that its actions have acquired. It is never destroyed.
@@ -68,7 +70,7 @@ class ControllerHost final : public StandbyControl {
     std::shared_ptr<StandbyLink> fill_link;  // To get_fill_target, while that needs a copy.
     std::shared_ptr<StandbyLink> mirror_link;
     std::shared_ptr<MirroredVolume> mirrored;
-    std::shared_ptr<const ServiceEnd> service_end;
+    std::shared_ptr<ServiceEnd> service_end;
     std::multiset<JobDemand> demands;
   };
 
@@ -105,8 +107,9 @@ class ControllerHost final : public StandbyControl {
   Task<Result<>> propose_change(LocalVolume& local, pb::StandbyProposal proposal);
   Task<Result<PeerReply>> compare_with_peer(const LocalVolume& local, const Action& action);
   Task<Result<PeerReply>> announce_promotion(std::string server,
-                                             std::shared_ptr<const pb::VolumeEntry> entry,
-                                             bool has_stopped_serving);
+                                             pb::AnnouncePromotion::Request request);
+  Task<> announce_service_end(ControlledVolume& volume, std::string server, pb::VolumeEntry entry,
+                              bool is_stop_known);
 
   // controller_calls.cc: calls from peers and from jobs.
   ReplyTask<pb::AnnouncePromotion> handle_announcement(std::string caller,

@@ -90,6 +90,7 @@ enum class ActionKind {
   kStopServing,
   kRevokeLease,
   kDetachStandby,
+  kEndInheritedLeases,
   // Lane::kRole.
   kPair,
   kUnpair,  // Detaches the mirror, and serves alone.
@@ -143,6 +144,7 @@ struct StandbyPromoted {  // From the standby, which may precede the entry.
 };
 struct PrimaryStopped {  // From the former primary.
   uint64_t term = 0;
+  bool has_ended_callbacks = false;
 };
 struct StandbyDamaged {
   uint64_t term = 0;

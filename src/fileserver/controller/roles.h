@@ -50,16 +50,16 @@ struct Resigning {
 struct Standby {
   uint64_t term = 0;  // In which the copy is paired, or 0.
   SyncState comparison = SyncState::kUnknown;
+  // As the primary of `term` has said.
   bool has_primary_stopped = false;
+  bool has_primary_ended_callbacks = false;
 };
 
 // Takes the volume over, from the first attempt until the copy is the read-write one.
 struct Promoting {
-  enum class FormerPrimary { kMayServe, kUnreachable, kStopped, kStoppedWithoutCallbacks };
-
   Standby standby;
   TimePoint start_time{};
-  FormerPrimary former_primary = FormerPrimary::kMayServe;
+  bool has_announced = false;  // The promotion, successfully or not.
 };
 
 using Role = std::variant<Solo, Filling, Primary, Resigning, Standby, Promoting>;

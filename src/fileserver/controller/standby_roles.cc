@@ -33,14 +33,11 @@ Action VolumeController::Transition::plan(Promoting& promoting) {
   }
 
   // The former primary may serve until it confirms the promotion, or until its lease has expired.
-  using enum Promoting::FormerPrimary;
-  Promoting::FormerPrimary& former_primary = promoting.former_primary;
+  const Standby& standby = promoting.standby;
   const bool has_lease_expired = now_ >= observation_.grant_expiry;
-  if (former_primary == kMayServe && !has_lease_expired)
-    return {.kind = ActionKind::kAnnouncePromotion};
-  if (former_primary == kUnreachable && promoting.standby.has_primary_stopped)
-    former_primary = kStopped;
-  if (former_primary == kMayServe || former_primary == kUnreachable) {
+  if (!promoting.has_announced && !has_lease_expired && !standby.has_primary_ended_callbacks)
+    return {.kind = ActionKind::kAnnouncePromotion, .term = standby.term};
+  if (!standby.has_primary_stopped) {
     emit(ActionKind::kRevokeLease);
     if (!has_lease_expired) {
       wake_at(observation_.grant_expiry);
@@ -48,8 +45,9 @@ Action VolumeController::Transition::plan(Promoting& promoting) {
     }
   }
   return {.kind = ActionKind::kActivate,
+          .term = standby.term,
           .is_current = sync_state == SyncState::kCurrent,
-          .inherits_leases = former_primary != kStoppedWithoutCallbacks};
+          .inherits_leases = !standby.has_primary_ended_callbacks};
 }
 
 Standby* VolumeController::Transition::find_standby() {

@@ -62,12 +62,13 @@ void VolumeController::Transition::handle_event(const ActionEnded& event) {
     }
     if (Standby* const standby = find_standby(); standby && standby->term == lane.term)
       standby->comparison = result->sync_state;
-  } else if (auto* const promoting = std::get_if<Promoting>(&role_);
-             promoting && lane.kind == ActionKind::kAnnouncePromotion) {
-    using enum Promoting::FormerPrimary;
-    promoting->former_primary = kUnreachable;
-    if (result)
-      promoting->former_primary = result->has_ended_callbacks ? kStoppedWithoutCallbacks : kStopped;
+  } else if (lane.kind == ActionKind::kAnnouncePromotion) {
+    std::get<Promoting>(role_).has_announced = true;
+    if (result) handle_event(PrimaryStopped{lane.term, result->has_ended_callbacks});
+  } else if (lane.kind == ActionKind::kActivate && result) {
+    controller_.inherited_term_ = lane.term;
+    // That may have come during the activation.
+    if (find_standby()->has_primary_ended_callbacks) handle_event(PrimaryStopped{lane.term, true});
   }
 }
 
@@ -85,8 +86,12 @@ void VolumeController::Transition::handle_event(const StandbyPromoted& event) {
 }
 
 void VolumeController::Transition::handle_event(const PrimaryStopped& event) {
-  if (Standby* const standby = find_standby(); standby && standby->term == event.term)
+  if (Standby* const standby = find_standby(); standby && standby->term == event.term) {
     standby->has_primary_stopped = true;
+    standby->has_primary_ended_callbacks |= event.has_ended_callbacks;
+  }
+  if (event.has_ended_callbacks && event.term == controller_.inherited_term_)
+    emit(ActionKind::kEndInheritedLeases);
 }
 
 void VolumeController::Transition::handle_event(const StandbyDamaged& event) {
@@ -100,6 +105,7 @@ void VolumeController::Transition::handle_event(const StandbyDamaged& event) {
 void VolumeController::Transition::update_role() {
   // The copies do not show a running action's effect yet.
   if (get_lane(Lane::kRole).is_running) return;
+  if (!observation_.read_write) controller_.inherited_term_ = 0;
   if (is_paired()) {
     const uint64_t term = observation_.read_write->paired_term;
     if (!find_pairing() || find_pairing()->term != term) role_ = Primary{.pairing = {.term = term}};

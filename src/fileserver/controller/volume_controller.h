@@ -56,6 +56,8 @@ class VolumeController {
   Confirmation replica_confirmation_;
   FillHistory fill_history_;
   std::string transfer_server_;  // Of the running transfer. Empty once that is cancelled.
+  // The term whose client leases the read-write copy has inherited at its promotion, or 0.
+  uint64_t inherited_term_ = 0;
   bool has_requested_permit_ = false;
 };
 

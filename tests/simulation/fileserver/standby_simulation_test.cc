@@ -89,6 +89,7 @@ struct Server {
   std::shared_ptr<Process> process;
   TimePoint pause_end;
   TimePoint client_lease_end;
+  bool has_served_since_stop = false;
   TimePoint inherited_lease_end;
 };
 
@@ -184,12 +185,14 @@ class StandbySimulation {
     } else if (choice < 62) {
       follow_entries(server);
       probe_primary(server);
+      end_callbacks(server);
     } else if (choice < 75) {
       ship_commits(server);
     } else if (choice < 88) {
       if (!is_stalled(server)) sync_write(server);
     } else if (is_serving(server)) {
       server.client_lease_end = now_ + kClientLeaseDuration;
+      server.has_served_since_stop = true;
       if (now_ >= server.inherited_lease_end) start_write(server);
     }
     check(!is_serving(servers_[0]) || !is_serving(servers_[1]), "two servers serve");
@@ -430,6 +433,8 @@ class StandbySimulation {
       if (defect_ != Defect::kServesAfterAnnouncement) stop_serving(server);
     } else if (action.kind == ActionKind::kRevokeLease) {
       process.grantor.revoke();
+    } else if (action.kind == ActionKind::kEndInheritedLeases) {
+      server.inherited_lease_end = now_;
     }
   }
 
@@ -452,8 +457,8 @@ class StandbySimulation {
         detach_mirror(process, /*is_acknowledgeable=*/true);
         break;
       case ActionKind::kDemote:
-        if (process.mirror) announce_promotion(server, /*has_stopped_serving=*/true);
         stop_serving(server);
+        announce_promotion(server, /*has_stopped_serving=*/true);
         break;
       case ActionKind::kActivate:
         process.source = nullptr;
@@ -514,25 +519,39 @@ class StandbySimulation {
 
   std::function<Outcome()> announce_promotion(Server& server, bool has_stopped_serving) {
     Server& peer = get_peer(server);
-    const uint64_t term = entries_[*server.process->entry_index].promoted_term();
+    const Process& process = *server.process;
+    const uint64_t term =
+        has_stopped_serving ? process.stopped_term : entries_[*process.entry_index].promoted_term();
+    const PrimaryStopped stopped{term, process.has_ended_callbacks};
     return start_call(server, peer.index, [=, this, &peer]() -> Result<PeerReply> {
       deliver_event(peer, StandbyPromoted{term});
-      if (has_stopped_serving) deliver_event(peer, PrimaryStopped{term});
+      if (has_stopped_serving) deliver_event(peer, stopped);
       if (peer.process->stopped_term != term) return make_error(ErrorCode::kNotFound, "no term");
       return PeerReply{.has_ended_callbacks = peer.process->has_ended_callbacks};
     });
   }
 
-  // The clients may or may not confirm in time. Those of an earlier primary cannot.
   void stop_serving(Server& server) {
     Process& process = *server.process;
     process.is_paired = false;
     if (!process.mirror) return;
     process.stopped_term = process.mirror_term;
     detach_mirror(process, /*is_acknowledgeable=*/false);
-    const bool are_confirmed = random_() % 2 == 0 && now_ >= server.inherited_lease_end;
-    if (are_confirmed) server.client_lease_end = now_;
-    process.has_ended_callbacks = are_confirmed || defect_ == Defect::kIgnoresClientLeases;
+    server.has_served_since_stop = false;
+    process.has_ended_callbacks = defect_ == Defect::kIgnoresClientLeases;
+    if (random_() % 2 == 0) end_callbacks(server);
+  }
+
+  // The clients confirm at any time. Those of an earlier primary cannot.
+  void end_callbacks(Server& server) {
+    Process& process = *server.process;
+    if (process.stopped_term == 0 || process.has_ended_callbacks ||
+        now_ < server.inherited_lease_end) {
+      return;
+    }
+    if (!server.has_served_since_stop) server.client_lease_end = now_;
+    process.has_ended_callbacks = true;
+    announce_promotion(server, /*has_stopped_serving=*/true);
   }
 
   static void detach_mirror(Process& process, bool is_acknowledgeable) {
@@ -649,8 +668,9 @@ TEST(StandbySimulation, KeepsAcknowledgedWritesOnOneServingServer) {
     EXPECT_EQ(StandbySimulation(seed, Defect::kNone, action_counts).run(), "");
   });
   using enum ActionKind;
-  for (const ActionKind kind : {kPair, kUnpair, kDemote, kComparePositions, kStopServing,
-                                kCancelTransfer, kRevokeLease, kMarkRolledBack, kActivate})
+  for (const ActionKind kind :
+       {kPair, kUnpair, kDemote, kComparePositions, kStopServing, kCancelTransfer, kRevokeLease,
+        kMarkRolledBack, kActivate, kEndInheritedLeases})
     EXPECT_GT(action_counts[kind], 0) << std::to_underlying(kind);
   RecordProperty("failover_count", std::to_string(action_counts[kActivate]));
 }
