@@ -41,6 +41,10 @@ def initialize_cell(options: argparse.Namespace) -> int:
             nodes.append(make_node(kind, index, host, port, options.data_directory))
             if kind == "file" and options.server_cpus:
                 nodes[-1]["supervisor"]["server_cpus"] = list(range(options.server_cpus))
+    for zone, *hosts in options.zone:
+        for node in nodes:
+            if node["host"] in hosts:
+                node["zone"] = zone
     options.directory.mkdir(parents=True, exist_ok=True)
     inventory_path = options.directory / "inventory.toml"
     inventory_path.write_text(format_toml_pairs(
@@ -145,6 +149,8 @@ def main() -> int:
                       help="on every machine, for the servers' data and the shards' files")
     init.add_argument("--default-standby", action="store_true",
                       help="turns the protection policy on (default: the workload decides)")
+    init.add_argument("--zone", nargs="+", action="append", default=[], metavar=("NAME", "HOST"),
+                      help="puts the servers of these hosts in a zone")
     init.add_argument("--first-port", type=int, default=7000)
     init.add_argument("--server-cpus", type=int, default=0,
                       help="pins each file server to its machine's first CPUs (default: none)")

@@ -18,7 +18,7 @@ The run was valid, with no violation in 111 million checked results. Times count
 | Backup and check | 54 s | 20 s | 26.5 GB of dumps, over the sum of the backup hosts' best rates in any 5 s: 1,319 MB/s |
 | Uncached read: median; p99 | 3.5; 262 | 2.4; 12 | The bare round trip of the idle cluster. Under load it was 5.1; 79 |
 | Mutation: median; p99 | 8.4; 475 | 2.9; 13 | The same, plus an assumed sync of 0.5 ms |
-| Heavy user, 1000/s | 35 to 71 | About 60 | What one of these machines' tunnels carried, with 17% of its CPU time idle |
+| Heavy user, 1000/s | 35 to 71 | Not counted | Its server's machine was 17% idle, and its tunnels used over a core |
 
 The p99s cover all 300 s, with a killed and a frozen server. During the backup, the median server had 111 to 162 for reads and 120 to 147 for mutations.
 
