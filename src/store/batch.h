@@ -9,7 +9,14 @@
 
 namespace cellfs::store {
 
-enum class OperationType : uint8_t { kPut = 1, kInsert = 2, kErase = 3, kRetain = 4, kRelease = 5 };
+enum class OperationType : uint8_t {
+  kPut = 1,
+  kInsert = 2,
+  kErase = 3,
+  kRetain = 4,
+  kRelease = 5,
+  kPatch = 6,  // See value_patch.h.
+};
 
 struct Operation {
   OperationType type{};
@@ -50,9 +57,16 @@ class Batch {
   std::string_view get_operations() const { return operations_; }
   const std::vector<SegmentPin>& get_pins() const { return pins_; }
   uint64_t get_logged_bytes() const { return operations_.size() + log_blob_bytes_; }
+  uint64_t get_stored_bytes() const { return get_logged_bytes() + bulk_blob_bytes_; }
 
  private:
+  friend class PatchEncoder;
   friend class Store;
+
+  void patch(std::string_view key, std::string_view patch, std::string value) {
+    add({OperationType::kPatch, key, patch});
+    patched_values_.push_back(std::move(value));
+  }
 
   void add(const Operation& operation) {
     constexpr size_t kTypicalBytes = 1000;
@@ -62,8 +76,10 @@ class Batch {
   }
 
   std::string operations_;
+  std::vector<std::string> patched_values_;  // The result of each patch.
   std::vector<SegmentPin> pins_;
   uint64_t log_blob_bytes_ = 0;
+  uint64_t bulk_blob_bytes_ = 0;
   uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
 };
 

@@ -9,8 +9,9 @@
 namespace cellfs::store {
 
 // Covers everything in a partition's directory.
-// Version 1 is a subset, whose programs would misread hidden pages and standbys.
-inline constexpr uint32_t kFormatVersion = 2;
+// Earlier versions are subsets. The programs of version 1 would misread hidden pages and standbys,
+// and those of version 2 patches and the progress of a purge.
+inline constexpr uint32_t kFormatVersion = 3;
 
 // Returns nothing if neither copy exists.
 Result<std::optional<pb::StoreCheckpoint>> read_checkpoint_file(const Path& directory);

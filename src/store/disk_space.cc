@@ -8,6 +8,7 @@
 
 #include "base/busy_error.h"
 #include "base/limits.h"
+#include "store/log_throttle.h"
 
 namespace cellfs::store {
 namespace {
@@ -86,6 +87,14 @@ int64_t DiskSpace::get_available_bytes() const {
 bool DiskSpace::needs_cleaning() const {
   return std::cmp_greater(get_reclaimable_bytes(),
                           std::max<int64_t>(get_headroom(SpaceUse::kData), 0));
+}
+
+double DiskSpace::get_cleaner_lag() const {
+  const int64_t headroom = std::max<int64_t>(get_headroom(SpaceUse::kData), 0);
+  const int64_t reserve_bytes = reserve_bytes_;
+  if (headroom >= reserve_bytes || !needs_cleaning()) return 0;
+  return std::lerp(LogThrottle::kMaxLongLag, LogThrottle::kMinThrottledLag,
+                   static_cast<double>(headroom) / static_cast<double>(reserve_bytes));
 }
 
 Result<> DiskSpace::check_space(SpaceUse use) const {

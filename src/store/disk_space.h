@@ -64,10 +64,13 @@ class DiskSpace {
   }
   // Whether the reclaimable garbage exceeds the space that new data can use without cleaning.
   bool needs_cleaning() const;
-
- private:
+  // For a LogThrottle. While cleaning is needed, it rises as the headroom of kData falls from the
+  // size of the reserve to 0, so that heavy writers leave that headroom to light ones.
+  double get_cleaner_lag() const;
   // What `use` can take without cleaning. Negative if it has a deficit.
   int64_t get_headroom(SpaceUse use) const;
+
+ private:
   int64_t get_available_bytes() const;
 
   const Path directory_;

@@ -11,6 +11,9 @@ namespace {
 
 // A run of insertions has far fewer CPU cache misses than single ones.
 constexpr size_t kMergeBytes = 64 * kKiB;
+// Patched values mostly replace each other. Unmerged, they would fill the memory of a checkpoint
+// with few keys, and its small table would multiply the work of compactions.
+constexpr size_t kPatchedMergeBytes = 16 * kKiB;
 // Bounds the time for which a reader merges if the merging thread falls behind.
 constexpr size_t kMaxAppendedBytes = 2 * kMiB;
 
@@ -23,7 +26,8 @@ KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
   return shards_[prefix == 0 ? 0 : 1 + prefix % (shards_.size() - 1)];
 }
 
-void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
+void KeyIndex::apply_operations(std::string_view operations,
+ std::deque<std::string>& patched_values, bool is_replay) {
   for (std::string_view rest = operations; !rest.empty();) {
     const std::string_view key = take_operation(rest).key;
     if (!key.empty()) prefetch_for_write(&get_shard(key));
@@ -37,6 +41,8 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
     if (operation.key.empty()) continue;
     // After a crash during a checkpoint, the tables can be ahead of the replayed log.
     if (is_replay && operation.type == OperationType::kInsert) operation.type = OperationType::kPut;
+    const bool is_patch = operation.type == OperationType::kPatch;
+    if (is_patch) operation = {OperationType::kPut, operation.key, patched_values.at(0)};
     Shard& shard = get_shard(operation.key);
     if (lock.mutex() != &shard.append_mutex) {
       if (lock) lock.unlock();
@@ -46,7 +52,11 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
     append_operation(shard.appended_operations, operation);
     const size_t new_size = shard.appended_operations.size();
     added_bytes += new_size - old_size;
-    if (old_size <= kMergeBytes && new_size > kMergeBytes) full_shards.push_back(&shard);
+    if (is_patch) patched_values.pop_front();
+    if (new_size > (is_patch ? kPatchedMergeBytes : kMergeBytes) &&
+        !std::exchange(shard.is_merge_posted, true)) {
+      full_shards.push_back(&shard);
+    }
     if (new_size > kMaxAppendedBytes) overdue_shard = &shard;
   }
   lock = {};
@@ -63,6 +73,7 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
 
 void KeyIndex::take_appended_operations(Shard& shard) {
   const std::lock_guard lock(shard.append_mutex);
+  shard.is_merge_posted = false;
   shard.recent.add_operations(std::exchange(shard.appended_operations, {}));
 }
 

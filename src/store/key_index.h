@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <mutex>
 
 #include "base/thread_pool.h"
@@ -19,8 +20,9 @@ class KeyIndex {
   explicit KeyIndex(TableSet& tables) : tables_(tables) {}
 
   // Applies the key operations of Batch::get_operations. A scan sees the consecutive operations on
-  // one prefix atomically.
-  void apply_operations(std::string_view operations, bool is_replay);
+  // one prefix atomically. Each patch consumes its result from the front of `patched_values`.
+  void apply_operations(std::string_view operations, std::deque<std::string>& patched_values,
+                        bool is_replay);
 
   // These block.
   Result<std::optional<std::string>> get(std::string_view key) const;
@@ -42,6 +44,7 @@ class KeyIndex {
     // Commits only append here, so they wait for neither readers nor merges. Follows `mutex`.
     std::mutex append_mutex;
     std::string appended_operations;
+    bool is_merge_posted = false;
 
     std::mutex mutex;
     UpdateBuffer recent;

@@ -24,7 +24,7 @@ Result<bool> has_intact_blobs(const Frame& frame, BlobReader& blobs) {
 
 class LogReplay {
  public:
-  LogReplay(uint64_t position, const std::function<void(std::string_view)>& apply_operations)
+  LogReplay(uint64_t position, const FrameHandler& apply_operations)
       : apply_operations_(apply_operations), result_{.position = position} {}
 
   const ReplayResult& get_result() const { return result_; }
@@ -39,7 +39,7 @@ class LogReplay {
         reader.skip_block();
       } else if (*frame) {
         TRY(restore_previous_frame(reader, **frame));
-        add_frame(**std::move(frame));
+        TRY(add_frame(**std::move(frame)));
       } else {
         break;
       }
@@ -57,7 +57,7 @@ class LogReplay {
       mark_rolled_back();
       return add_failed_read(is_complete.error(), [=] { return check_blobs().has_value(); });
     }
-    if (*is_complete) apply_last_frame();
+    if (*is_complete) TRY(apply_last_frame());
     result_.has_rejected_frame |= !*is_complete;
     return {};
   }
@@ -85,20 +85,23 @@ class LogReplay {
       return add_failed_read(operations.error(), [=] { return read_copy().has_value(); });
     if (!*operations) return {};
     log_warning("frame {} of the log is damaged; replaying its copy", frame.position - 1);
-    add_frame({.position = frame.position - 1, .operations = **std::move(operations)});
+    return add_frame({.position = frame.position - 1, .operations = **std::move(operations)});
+  }
+
+  Result<> add_frame(Frame frame) {
+    if (last_frame_) TRY(apply_last_frame());
+    if (frame.position != result_.position + 1) {
+      mark_rolled_back();
+      return {};
+    }
+    last_frame_ = std::move(frame);
+    may_lack_next_frame_ = false;
     return {};
   }
 
-  void add_frame(Frame frame) {
-    if (last_frame_) apply_last_frame();
-    if (frame.position != result_.position + 1) return mark_rolled_back();
-    last_frame_ = std::move(frame);
-    may_lack_next_frame_ = false;
-  }
-
-  void apply_last_frame() {
-    apply_operations_(std::exchange(last_frame_, std::nullopt)->operations);
-    ++result_.position;
+  Result<> apply_last_frame() {
+    return apply_operations_(++result_.position,
+                             std::exchange(last_frame_, std::nullopt)->operations);
   }
 
   void mark_rolled_back() { result_.is_rolled_back = result_.has_rejected_frame = true; }
@@ -112,7 +115,7 @@ class LogReplay {
     return {};
   }
 
-  const std::function<void(std::string_view)>& apply_operations_;
+  const FrameHandler& apply_operations_;
   ReplayResult result_;
   std::optional<Frame> last_frame_;  // Not applied yet.
   bool may_lack_next_frame_ = false;
@@ -123,7 +126,7 @@ class LogReplay {
 
 Result<ReplayResult> replay_log(const StoreOptions& options, const pb::StoreCheckpoint& checkpoint,
                                 SegmentSet& segments, BlobReader& blobs,
-                                const std::function<void(std::string_view)>& apply_operations) {
+                                const FrameHandler& apply_operations) {
   LogReplay replay(checkpoint.position(), apply_operations);
   for (const SegmentUsage& segment : segments.list_segments()) {
     if (get_stream(segment.id) != Stream::kLog || segment.id < checkpoint.log_segment()) continue;

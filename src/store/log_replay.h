@@ -17,10 +17,13 @@ struct ReplayResult {
   bool has_rejected_frame = false;
 };
 
+// Takes the position of a frame and its operations.
+using FrameHandler = std::function<Result<>(uint64_t, std::string_view)>;
+
 // Passes the operations of each complete frame after `checkpoint` to `apply_operations`, up to the
 // first gap. Fails if a read error may be temporary.
 Result<ReplayResult> replay_log(const StoreOptions& options, const pb::StoreCheckpoint& checkpoint,
                                 SegmentSet& segments, BlobReader& blobs,
-                                const std::function<void(std::string_view)>& apply_operations);
+                                const FrameHandler& apply_operations);
 
 }  // namespace cellfs::store

@@ -3,51 +3,47 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cmath>
 #include <cstdint>
+
+#include "base/limits.h"
 
 namespace cellfs::store {
 
 // Who is charged for a commit. Opaque to the store.
 using AccountId = uint64_t;
 
-// Bounds the log and the index's memory while checkpoints lag. The accounts that logged most since
-// the last checkpoint began are refused first. Thread-safe, without locks.
-//
-// `lag` is the backlog as a multiple of the one that starts a checkpoint.
+// Slows the heaviest accounts while background work lags. Every account has the same allowance of
+// bytes since the last checkpoint began, which shrinks with the lag but never reaches 0. So the
+// backlog grows only with the logarithm of the number of accounts, and an account that has written
+// less than the others is admitted. Thread-safe, without locks.
 class LogThrottle {
  public:
   static constexpr double kMinThrottledLag = 1.5;
-  static constexpr double kMaxLag = 2.5;
-
-  // Every read searches each uncompacted table. From 24 of them, the busiest accounts are refused.
-  // The others never are, because a compaction can take minutes.
-  static double compute_compaction_lag(uint64_t uncompacted_table_count) {
-    return std::min(static_cast<double>(uncompacted_table_count) / 16, 0.95 * kMaxLag);
-  }
+  // Leaves an allowance of 1 MiB. The lag of work that can take minutes is capped at this value.
+  static constexpr double kMaxLongLag = 2.5;
 
   void charge_account(AccountId account, uint64_t byte_count) {
-    logged_bytes_[account % kBucketCount] += byte_count;
-    total_bytes_ += byte_count;
+    charged_bytes_[account % kBucketCount].fetch_add(byte_count, std::memory_order_relaxed);
   }
 
   void reset_accounts() {
-    for (std::atomic<uint64_t>& byte_count : logged_bytes_) byte_count = 0;
-    total_bytes_ = 0;
+    for (std::atomic<uint64_t>& byte_count : charged_bytes_)
+      byte_count.store(0, std::memory_order_relaxed);
   }
 
   bool is_admitted(AccountId account, double lag) const {
     if (lag < kMinThrottledLag) return true;
-    const double max_share = kMaxShare * (kMaxLag - lag) / (kMaxLag - kMinThrottledLag);
-    return static_cast<double>(logged_bytes_[account % kBucketCount]) <
-           max_share * static_cast<double>(total_bytes_ + 1);
+    return static_cast<double>(charged_bytes_[account % kBucketCount]) <
+           kMaxAllowanceBytes * std::exp2(kHalvingsPerLag * (kMinThrottledLag - lag));
   }
 
  private:
-  static constexpr double kMaxShare = 0.125;
-  static constexpr size_t kBucketCount = 4093;
+  static constexpr double kMaxAllowanceBytes = 256 * kMiB;
+  static constexpr double kHalvingsPerLag = 8;
+  static constexpr size_t kBucketCount = 65'521;  // Users' IDs are consecutive, so few share one.
 
-  std::array<std::atomic<uint64_t>, kBucketCount> logged_bytes_{};
-  std::atomic<uint64_t> total_bytes_ = 0;
+  std::array<std::atomic<uint64_t>, kBucketCount> charged_bytes_{};
 };
 
 }  // namespace cellfs::store

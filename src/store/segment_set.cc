@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace cellfs::store {
@@ -19,6 +20,7 @@ Result<> SegmentSet::load() {
   TRY(make_directories(directory_));
   TRY_ASSIGN(directory_file_, File::open(directory_, O_PATH | O_DIRECTORY));
   std::error_code error;
+  std::vector<std::pair<SegmentId, uint64_t>> sizes;
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
     const std::filesystem::directory_entry& file = *entry;
@@ -28,10 +30,14 @@ Result<> SegmentSet::load() {
     if (file.path() != get_path(id)) continue;
     const uint64_t size = file.file_size(error);
     if (error) break;
+    sizes.emplace_back(id, size);
+  }
+  if (error) return make_system_error(error.value(), "list " + directory_.string());
+  std::ranges::sort(sizes);
+  for (const auto& [id, size] : sizes) {
     add_segment(id);
     add_size(id, size);
   }
-  if (error) return make_system_error(error.value(), "list " + directory_.string());
   return {};
 }
 
@@ -71,9 +77,10 @@ Result<> SegmentSet::remove_segment(SegmentId id) {
   }
   open_files_.erase(id);
   const std::lock_guard lock(mutex_);
-  if (const auto segment = segments_.extract(id)) {
-    total_size_ -= segment.mapped().size;
-    total_live_bytes_ -= segment.mapped().live_bytes;
+  if (const auto segment = segments_.find(id); segment != segments_.end()) {
+    total_size_ -= segment->second.size;
+    total_live_bytes_ -= segment->second.live_bytes;
+    segments_.erase(segment);
   }
   return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <shared_mutex>
 #include <vector>
@@ -65,7 +65,8 @@ class SegmentSet {
   bool is_closed_ = false;
   Cache<SegmentId, std::shared_ptr<const File>, 7> open_files_;
   mutable std::mutex mutex_;
-  std::map<SegmentId, Segment> segments_;
+  // Commits wait while list_segments copies it, which is fastest from an array.
+  boost::container::flat_map<SegmentId, Segment> segments_;
   std::atomic<uint64_t> total_size_ = 0;
   std::atomic<int64_t> total_live_bytes_ = 0;
 };

@@ -78,6 +78,7 @@ BlobPointer Store::append_blob(Batch& batch, Stream stream, const BlobOwner& own
     batch.pins_.push_back(std::move(blob.pin));
   if (stream == Stream::kBulk) {
     batch.bulk_position_ = blob.position;
+    batch.bulk_blob_bytes_ += data.size();
   } else {
     batch.log_blob_bytes_ += data.size();
     blob_reader_.add_to_cache(blob.pointer, data);
@@ -118,6 +119,10 @@ void Store::submit_to_log(WaitingCommit commit) {
         });
     return;
   }
+  if (!commit.batch.patched_values_.empty()) {
+    const std::lock_guard lock(patch_mutex_);
+    std::ranges::move(commit.batch.patched_values_, std::back_inserter(submitted_patched_values_));
+  }
   log_writer_->append_commit(commit.batch.get_operations(), std::move(commit.batch.pins_),
                              std::move(commit.callback));
 }
@@ -138,6 +143,11 @@ void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result)
 void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) {
   if (!result) return record_failure(result.error());
   const std::lock_guard lock(apply_mutex_);
+  {
+    const std::lock_guard patch_lock(patch_mutex_);
+    std::ranges::move(submitted_patched_values_, std::back_inserter(patched_values_));
+    submitted_patched_values_.clear();
+  }
   apply_operations(frame.get_operations(), /*is_replay=*/false);
   log_end_ = frame.get_address();
   log_end_.offset += frame.get_size();
@@ -146,7 +156,7 @@ void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) 
 }
 
 void Store::apply_operations(std::string_view operations, bool is_replay) {
-  index_->apply_operations(operations, is_replay);
+  index_->apply_operations(operations, patched_values_, is_replay);
   std::vector<BlobPointer> released_blobs;
   while (!operations.empty()) {
     Operation operation = take_operation(operations);
@@ -193,17 +203,42 @@ Result<> Store::check_health() const {
 }
 
 Result<> Store::check_log_admission(AccountId account) const {
-  if (throttle_.is_admitted(account, std::max(get_checkpoint_lag(), compaction_lag_.load())))
+  const bool waits_for_tables = !throttle_.is_admitted(account, get_table_lag());
+  if (!waits_for_tables && space_throttle_.is_admitted(account, disk_space_.get_cleaner_lag()))
     return {};
   return make_busy_error(
       kAdmissionRetryDelay,
-      fmt::format("partition {} is waiting for a checkpoint", options_.directory.string()));
+      fmt::format("partition {} is {}", options_.directory.string(),
+                  waits_for_tables ? "waiting for a checkpoint" : "reclaiming space"));
 }
 
 void Store::wait_for_log_admission(AccountId account) const {
   yield_to_users();
-  while (!has_failed_ && !are_checkpoints_failing_ && !check_log_admission(account))
+  while (!has_failed_ && !are_checkpoints_failing_ &&
+         !throttle_.is_admitted(account, get_table_lag())) {
     std::this_thread::sleep_for(kAdmissionRetryDelay);
+  }
+}
+
+void Store::record_absent_stalls() {
+  if (get_table_lag() < LogThrottle::kMinThrottledLag) unthrottled_time_ = Clock::now();
+  if (disk_space_.get_cleaner_lag() < LogThrottle::kMaxLongLag) headroom_time_ = Clock::now();
+}
+
+void Store::report_stalls(pb::ServerStatus& status) const {
+  const auto report = [&](const char* work, double lag, double max_lag, TimePoint start_time) {
+    add_metric(status, fmt::format("cellfs_partition_{}_lag", work), lag,
+               {{"partition", options_.directory}});
+    const Duration duration = Clock::now() - start_time;
+    if (lag < max_lag || duration <= kMaxHealthyWriteWait) return;
+    add_problem(status,
+                fmt::format("writers of partition {} have been waiting for {} work for {} s",
+                            options_.directory.string(), work, duration / 1s),
+                "check the disk's load and free space, or run `cellfs volume move`");
+  };
+  report("checkpoint", get_checkpoint_lag(), LogThrottle::kMinThrottledLag, unthrottled_time_);
+  report("compaction", compaction_lag_, LogThrottle::kMinThrottledLag, unthrottled_time_);
+  report("cleaning", disk_space_.get_cleaner_lag(), LogThrottle::kMaxLongLag, headroom_time_);
 }
 
 Result<> Store::wait_for_space(SpaceUse use) const {
@@ -250,6 +285,7 @@ void Store::collect_status(pb::ServerStatus& status) const {
                             options_.directory.string(), wait / 1s),
                 "check the disk, or run `cellfs partition retire --force` if it is dead");
   }
+  report_stalls(status);
   if (const Result<> space = disk_space_.check_space(SpaceUse::kData);
       !space && space.error().code == ErrorCode::kNoSpace) {
     add_problem(status, space.error().message,

@@ -17,6 +17,7 @@
 #include "store/log_throttle.h"
 #include "store/options.h"
 #include "store/segment_writer.h"
+#include "store/value_patch.h"
 
 namespace cellfs::store {
 
@@ -38,6 +39,7 @@ class Store {
   // The blob is durable once `batch` is. `checksum` is that of the undamaged data.
   BlobPointer append_blob(Batch& batch, Stream stream, const BlobOwner& owner,
                           std::string_view data, uint64_t checksum);
+  PatchEncoder& get_patch_encoder() { return patch_encoder_; }
   // Batches with the same `ordering_key` commit in order. A batch waits only for the bulk blobs of
   // those and its own. `callback` runs on the log's thread.
   void commit(Batch batch, uint64_t ordering_key, CommitCallback callback);
@@ -53,10 +55,11 @@ class Store {
   }
   DiskQueue& get_disk_queue() { return disk_queue_; }
   DiskSpace& get_disk_space() { return disk_space_; }
-  // kBusy while checkpoints or compactions lag and `account` has logged more than its share.
+  // kBusy while checkpoints, compactions or the cleaner lag and `account` has used its allowance.
   Result<> check_log_admission(AccountId account) const;
   void charge_account(AccountId account, const Batch& batch) {
     throttle_.charge_account(account, batch.get_logged_bytes());
+    space_throttle_.charge_account(account, batch.get_stored_bytes());
   }
   StoreIdentity get_identity() const;
   uint64_t get_durable_position() const { return durable_position_; }
@@ -75,13 +78,16 @@ class Store {
   const KeyIndex& get_index() const { return *index_; }
   BlobReader& get_blob_reader() { return blob_reader_; }
   Result<> commit_and_wait(Batch batch);
-  // Also returns if checkpoints fail, because the caller may be what frees the space for them.
-  // Background work calls it before each commit.
+  // Background work calls it before each commit. It does not wait for the cleaner or for failing
+  // checkpoints, because the caller may be what frees the space for them.
   void wait_for_log_admission(AccountId account) const;
   // Waits for the cleaner instead of failing with kBusy.
   Result<> wait_for_space(SpaceUse use) const;
   Result<> raise_incarnation(uint64_t incarnation);
   Result<> write_checkpoint();
+  // Deletes the tables that have only keys of `range`, which can bring back earlier values of its
+  // other keys. No commit may change the range until the caller has erased all that remain.
+  Result<> drop_tables(const KeyRange& range);
   // After opening, the caller marks what a salvage has damaged, and then acknowledges the report.
   Result<std::optional<pb::SalvageReport>> read_salvage_report() const {
     return tables_->read_salvage_report();
@@ -122,7 +128,11 @@ class Store {
   void detach_directory();
   Result<> maintain_tables();
   void scrub_tables();
-  double get_checkpoint_lag() const;  // See LogThrottle.
+  // The backlog as a multiple of the one that starts a checkpoint.
+  double get_checkpoint_lag() const;
+  double get_table_lag() const { return std::max(get_checkpoint_lag(), compaction_lag_.load()); }
+  void record_absent_stalls();
+  void report_stalls(pb::ServerStatus& status) const;
   bool is_checkpoint_due() const;
   Result<> set_identity(const StoreIdentity& identity);
 
@@ -132,6 +142,8 @@ class Store {
   SegmentSet segments_;
   DiskSpace disk_space_;
   LogThrottle throttle_;
+  LogThrottle space_throttle_;
+  PatchEncoder patch_encoder_;
   BlobReader blob_reader_;
   std::unique_ptr<TableSet> tables_;
   std::unique_ptr<KeyIndex> index_;
@@ -144,6 +156,7 @@ class Store {
   std::atomic<bool> is_detached_ = false;
 
   std::mutex apply_mutex_;  // Held while a frame is applied, so a checkpoint falls between frames.
+  std::deque<std::string> patched_values_;  // Of the next patches that the log will apply.
   FrameAddress log_end_;
   std::atomic<uint64_t> durable_position_ = 0;
   std::atomic<uint64_t> replay_bytes_ = 0;  // Of the log since the last checkpoint.
@@ -157,10 +170,15 @@ class Store {
   std::atomic<uint64_t> checkpoint_position_ = 0;
   std::atomic<bool> are_checkpoints_failing_ = false;
   std::atomic<double> compaction_lag_ = 0;
+  // When the tables last had no lag, and when users' data last had room without the cleaner.
+  std::atomic<TimePoint> unthrottled_time_ = Clock::now();
+  std::atomic<TimePoint> headroom_time_ = Clock::now();
   std::atomic<SegmentId> first_replayed_segment_ = 0;
 
   std::mutex waiting_mutex_;
   std::unordered_map<uint64_t, std::deque<WaitingCommit>> waiting_commits_;  // By ordering key.
+  std::mutex patch_mutex_;                             // Follows the other mutexes.
+  std::vector<std::string> submitted_patched_values_;  // They follow patched_values_.
   uint64_t finished_bulk_position_ = 0;
 
   std::unique_ptr<SegmentWriter> log_writer_;

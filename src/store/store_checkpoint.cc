@@ -14,6 +14,8 @@ namespace {
 // These bound the time of recovery and the memory of the index.
 constexpr uint64_t kMaxReplayBytes = 512 * kMiB;
 constexpr size_t kMaxRecentBytes = 48 * kMiB;
+// Every read searches each uncompacted table. Compactions merge the small ones among them.
+constexpr double kUncompactedBytesPerLag = 128 * kMiB;
 constexpr size_t kMinScrubStepCount = 32;  // For each table_scrub_period.
 
 }  // namespace
@@ -56,13 +58,19 @@ Result<bool> Store::complete_interrupted_checkpoint(uint64_t replayed_position) 
 Result<bool> Store::recover() {
   disk_space_.release_ballast();  // Recovery must succeed on a full disk.
   TRY(load_checkpoint());
-  TRY_ASSIGN(const ReplayResult replay, replay_log(options_, checkpoint_, segments_, blob_reader_,
-                                                   [this](std::string_view operations) {
-                                                     apply_operations(operations,
-                                                                      /*is_replay=*/true);
-                                                     replay_bytes_ +=
-                                                         std::max(operations.size(), kBlockBytes);
-                                                   }));
+  TRY_ASSIGN(const pb::StoreCheckpoint stored, tables_->read_checkpoint());
+  PatchDecoder decoder(*tables_);
+  const auto replay_frame = [&](uint64_t position, std::string_view operations) -> Result<> {
+    // After a salvage, the tables' position is unknown.
+    const bool may_be_stored = position <= stored.position() ||
+                               (stored.position() == 0 && tables_->get_generation() > 0);
+    TRY_ASSIGN(const std::string expanded, decoder.expand_patches(operations, may_be_stored));
+    apply_operations(expanded, /*is_replay=*/true);
+    replay_bytes_ += std::max(operations.size(), kBlockBytes);
+    return {};
+  };
+  TRY_ASSIGN(const ReplayResult replay,
+             replay_log(options_, checkpoint_, segments_, blob_reader_, replay_frame));
   TRY_ASSIGN(const bool has_advanced, complete_interrupted_checkpoint(replay.position));
   if (has_advanced) return false;
   if (replay.is_rolled_back) {
@@ -102,16 +110,34 @@ Result<> Store::write_checkpoint() {
   return {};
 }
 
+Result<> Store::drop_tables(const KeyRange& range) {
+  // Damage to the log must not undo the commits that have made the range obsolete. Without room
+  // for a checkpoint, the tables stay.
+  const uint64_t position = durable_position_;
+  if (tables_->has_tables_within(range)) {
+    // The first call may only complete an earlier checkpoint.
+    for (int count = 0; count < 2 && checkpoint_position_ < position; ++count)
+      std::ignore = write_checkpoint();
+  }
+  const std::lock_guard lock(checkpoint_mutex_);
+  TRY(check_health());
+  if (checkpoint_position_ >= position) TRY(tables_->drop_tables(range));
+  return tables_->refresh_mirror();  // A restore must not bring back the tables of any attempt.
+}
+
 void Store::freeze_checkpoint() {
   std::unique_lock lock(apply_mutex_);
   index_->freeze_updates();
   replay_bytes_ = 0;
-  throttle_.reset_accounts();
   checkpoint_.set_position(log_end_.position);
   checkpoint_.set_log_segment(log_end_.segment);
   checkpoint_.set_log_offset(log_end_.offset);
   const std::vector<SegmentUsage> segments = segments_.list_segments();
   lock.unlock();
+  patch_encoder_.forget_keys();
+  throttle_.reset_accounts();
+  space_throttle_.reset_accounts();
+  record_absent_stalls();
 
   auto& live_bytes = *checkpoint_.mutable_live_bytes();
   live_bytes.clear();
@@ -194,7 +220,10 @@ void Store::run_periodic_work() {
   if (result) result = maintain_tables();
   are_checkpoints_failing_ = !result;
   if (result) scrub_tables();
-  compaction_lag_ = LogThrottle::compute_compaction_lag(tables_->count_uncompacted_tables());
+  compaction_lag_ =
+      std::min(static_cast<double>(tables_->get_uncompacted_bytes()) / kUncompactedBytesPerLag,
+               LogThrottle::kMaxLongLag);
+  record_absent_stalls();
   if (result || is_descriptor_or_memory_error(result.error())) return;
   if (result.error().code == ErrorCode::kNoSpace) {
     disk_space_.release_ballast();

@@ -31,9 +31,7 @@ bool has_lost_keys(const pb::SalvageReport& salvage, const store::KeyRange& rang
 }
 
 bool has_lost_keys(const pb::SalvageReport& salvage, StorageId id) {
-  std::string prefix;
-  store::append_ordered(prefix, id);
-  return has_lost_keys(salvage, store::make_prefix_range(prefix));
+  return has_lost_keys(salvage, make_volume_range(id));
 }
 
 }  // namespace
@@ -50,11 +48,13 @@ Result<> Catalog::mark_salvaged_volumes(const pb::SalvageReport& salvage) {
   store::Batch removals;
   for (const VolumePtr& volume : list_volumes()) {
     const StorageId id = volume->get_state().get_id();
+    const store::KeyIndex& index = context_.store->get_index();
     if (volume->get_state().is_removed) {
-      removals.put(make_catalog_key(CatalogTable::kRemoved, id), {});
+      const std::string key = make_catalog_key(CatalogTable::kRemoved, id);
+      TRY_ASSIGN(const auto progress, index.get(key));
+      if (!progress) removals.put(key, {});
       continue;
     }
-    const store::KeyIndex& index = context_.store->get_index();
     TRY_ASSIGN(const auto metadata, index.get(make_catalog_key(CatalogTable::kMetadata, id)));
     TRY_ASSIGN(const auto usage, index.get(make_catalog_key(CatalogTable::kUsage, id)));
     // Without its usage, a volume would reuse inode numbers.

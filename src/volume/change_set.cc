@@ -131,6 +131,18 @@ std::vector<NodeDifference> ChangeSet::list_differences() const {
   return differences;
 }
 
+std::vector<NodeDifference> ChangeSet::list_changed_hidden_ranges() const {
+  std::vector<NodeDifference> differences;
+  for (const auto& [key, change] : changes_) {
+    if (key.death_epoch == kLiveEpoch && change.before && change.after &&
+        (change.before->hidden_page_begin() != change.after->hidden_page_begin() ||
+         change.before->hidden_page_end() != change.after->hidden_page_end())) {
+      differences.push_back({key.node, change.before, change.after});
+    }
+  }
+  return differences;
+}
+
 Result<> ChangeSet::read_written_data(const Extents& extents, std::string& data) const {
   data.reserve(get_total_length(extents));
   for (const Extent& extent : extents) {
@@ -198,7 +210,9 @@ void ChangeSet::write_change(const VersionKey& key, const Change& change) {
   if (!change.after) {
     batch_.erase(node_key);
   } else if (change.before) {
-    batch_.put(node_key, change.after->SerializeAsString());
+    state_.get_store().get_patch_encoder().replace_value(
+        batch_, node_key, change.after->SerializeAsString(),
+        [&] { return change.before->SerializeAsString(); });
   } else {
     batch_.insert(node_key, change.after->SerializeAsString());
   }

@@ -60,6 +60,7 @@ class ChangeSet final : public NodeSource {
   void mark_received() { is_received_ = true; }
   // For a mirror. The changed records, and the changed nodes if the volume's version has risen.
   std::vector<NodeDifference> list_differences() const;
+  std::vector<NodeDifference> list_changed_hidden_ranges() const;  // Also if it has not risen.
   const auto& get_request_records() const { return request_records_; }
   // New blobs cannot be read from the store yet, so a mirrored volume keeps a copy.
   void record_written_data(const store::BlobPointer& blob, std::string_view data) {

@@ -6,7 +6,6 @@
 #include <string_view>
 #include <utility>
 
-#include "base/busy_error.h"
 #include "volume/file_data.h"
 #include "volume/inode_changes.h"
 
@@ -17,7 +16,7 @@ namespace {
 constexpr std::string_view kDeletedAttribute = "cellfs.deleted";
 static_assert(kDeletedAttribute.starts_with(kReservedAttributePrefix));
 
-constexpr std::string_view kHiddenPagesDetail = "hidden pages";
+constexpr std::string_view kHiddenPagesDetail = "hidden pages of ";
 
 constexpr uint64_t kMaxSmallFileTreeNodeCount = 16;  // Each has up to 2 KiB of page entries.
 
@@ -28,32 +27,20 @@ bool is_deleted_file(const Inode& inode) {
 
 bool has_hidden_pages(const Inode& inode) { return inode.hidden_page_end() != 0; }
 
-void schedule_erasure(ChangeSet& changes, InodeId inode) {
-  if (std::ranges::count(changes.get_metadata().erasing_inodes(), std::to_underlying(inode)) == 0)
+// A file is listed once for its hidden pages, and once if this copy has deleted it. So a standby
+// never deletes a file ahead of its primary.
+void schedule_erasure(ChangeSet& changes, InodeId inode, std::ptrdiff_t entry_count) {
+  if (std::ranges::count(changes.get_metadata().erasing_inodes(), std::to_underlying(inode)) <
+      entry_count) {
     changes.edit_metadata().add_erasing_inodes(std::to_underlying(inode));
-}
-
-// Changes nothing that a client can see, so the versions stay.
-Result<> erase_hidden_pages(ChangeSet& changes, InodeId file, size_t max_page_count) {
-  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(file)));
-  const uint64_t allocated_bytes = node->attributes().allocated_bytes();
-  const uint64_t used_bytes = changes.get_usage().used_bytes;
-  TRY_ASSIGN(const std::optional<uint64_t> next_page,
-             erase_pages(changes, file, node->hidden_page_begin() * kPageBytes,
-                         node->hidden_page_end() * kPageBytes, max_page_count));
-  node->mutable_attributes()->set_allocated_bytes(allocated_bytes);
-  changes.get_usage().used_bytes = used_bytes;
-  node->set_hidden_page_begin(next_page.value_or(0));
-  if (!next_page) node->clear_hidden_page_end();
-  return {};
-}
-
-Result<std::optional<InodeId>> find_file_with_hidden_pages(ChangeSet& changes) {
-  for (const uint64_t inode : changes.get_metadata().erasing_inodes()) {
-    TRY_ASSIGN(const NodePtr node, changes.get_node(NodeKey::for_inode(InodeId{inode})));
-    if (node && has_hidden_pages(*node)) return InodeId{inode};
   }
-  return std::nullopt;
+}
+
+std::unexpected<Error> make_hidden_pages_error(InodeId file) {
+  return std::unexpected(
+      Error{.code = ErrorCode::kBusy,
+            .message = "truncated data is being erased",
+            .detail = fmt::format("{}{}", kHiddenPagesDetail, std::to_underlying(file))});
 }
 
 }  // namespace
@@ -71,7 +58,7 @@ Result<InodePtr> reject_deleted_file(Result<InodePtr> inode) {
 Result<> check_no_hidden_pages(const Inode& file, uint64_t begin, uint64_t end) {
   if (begin >= file.hidden_page_end() * kPageBytes || end <= file.hidden_page_begin() * kPageBytes)
     return {};
-  return make_busy_error(50ms, "truncated data of the file is being erased");
+  return make_hidden_pages_error(get_inode_id(file));
 }
 
 Result<> delete_inode(ChangeSet& changes, InodeId inode) {
@@ -87,7 +74,7 @@ Result<> delete_inode(ChangeSet& changes, InodeId inode) {
     node->clear_extended_attributes();
     node->add_extended_attributes()->mutable_name()->assign(kDeletedAttribute);
   });
-  schedule_erasure(changes, inode);
+  schedule_erasure(changes, inode, has_hidden_pages(*node) ? 2 : 1);
   return set_is_orphan(changes, inode, true);
 }
 
@@ -118,10 +105,7 @@ Result<> delete_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t 
   }
   attributes.set_allocated_bytes(attributes.allocated_bytes() - hidden_bytes);
   changes.get_usage().used_bytes -= hidden_bytes;
-  node->set_hidden_page_begin(*next_page);
-  node->set_hidden_page_end(end_page);
-  schedule_erasure(changes, file);
-  return {};
+  return hide_pages(changes, file, *next_page, end_page);
 }
 
 Result<> run_erasure_step(ChangeSet& changes) {
@@ -142,25 +126,65 @@ Result<> run_erasure_step(ChangeSet& changes) {
 }
 
 Result<> require_no_hidden_pages(ChangeSet& changes) {
-  while (true) {
-    TRY_ASSIGN(const std::optional<InodeId> file, find_file_with_hidden_pages(changes));
-    if (!file) return {};
-    if (changes.get_change_count() == 0) {
-      return std::unexpected(Error{.code = ErrorCode::kBusy,
-                                   .message = "truncated data is being erased",
-                                   .detail = std::string(kHiddenPagesDetail)});
-    }
-    TRY(erase_hidden_pages(changes, *file, SIZE_MAX));
+  if (changes.get_change_count() > 0) return erase_all_hidden_pages(changes);
+  for (const uint64_t inode : changes.get_metadata().erasing_inodes()) {
+    TRY_ASSIGN(const NodePtr node, changes.get_node(NodeKey::for_inode(InodeId{inode})));
+    if (node && has_hidden_pages(*node)) return make_hidden_pages_error(InodeId{inode});
   }
+  return {};
 }
 
-bool is_hidden_pages_error(const Error& error) {
-  return error.code == ErrorCode::kBusy && error.detail == kHiddenPagesDetail;
+std::optional<InodeId> find_blocking_file(const Error& error) {
+  if (error.code != ErrorCode::kBusy || !error.detail.starts_with(kHiddenPagesDetail))
+    return std::nullopt;
+  return InodeId{std::stoull(error.detail.substr(kHiddenPagesDetail.size()))};
 }
 
-Result<> erase_some_hidden_pages(ChangeSet& changes) {
-  TRY_ASSIGN(const std::optional<InodeId> file, find_file_with_hidden_pages(changes));
-  return file ? erase_hidden_pages(changes, *file, kErasureStepPageCount) : Result<>();
+// Changes nothing that a client can see, so the versions stay.
+Result<> erase_hidden_pages(ChangeSet& changes, InodeId file, size_t max_count, uint64_t end_page) {
+  TRY_ASSIGN(const NodePtr inode, changes.get_node(NodeKey::for_inode(file)));
+  if (!inode || !has_hidden_pages(*inode) || end_page <= inode->hidden_page_begin()) return {};
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(file)));
+  const uint64_t allocated_bytes = node->attributes().allocated_bytes();
+  const uint64_t used_bytes = changes.get_usage().used_bytes;
+  end_page = std::min(end_page, node->hidden_page_end());
+  TRY_ASSIGN(const std::optional<uint64_t> next_page,
+             erase_pages(changes, file, node->hidden_page_begin() * kPageBytes,
+                         end_page * kPageBytes, max_count));
+  node->mutable_attributes()->set_allocated_bytes(allocated_bytes);
+  changes.get_usage().used_bytes = used_bytes;
+  node->set_hidden_page_begin(next_page.value_or(end_page));
+  if (node->hidden_page_begin() < node->hidden_page_end()) return {};
+  node->clear_hidden_page_begin();
+  node->clear_hidden_page_end();
+  auto& inodes = *changes.edit_metadata().mutable_erasing_inodes();
+  if (const auto entry = std::ranges::find(inodes, std::to_underlying(file)); entry != inodes.end())
+    inodes.erase(entry);
+  return {};
+}
+
+Result<> hide_pages(ChangeSet& changes, InodeId file, uint64_t begin_page, uint64_t end_page) {
+  TRY(erase_hidden_pages(changes, file, SIZE_MAX));  // A standby may have missed some steps.
+  TRY(changes.get_regular_file(file));
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(file)));
+  node->set_hidden_page_begin(begin_page);
+  node->set_hidden_page_end(end_page);
+  schedule_erasure(changes, file, 1);
+  return {};
+}
+
+Result<> erase_all_hidden_pages(ChangeSet& changes) {
+  const auto inodes = changes.get_metadata().erasing_inodes();
+  for (const uint64_t inode : inodes) TRY(erase_hidden_pages(changes, InodeId{inode}, SIZE_MAX));
+  return {};
+}
+
+Result<> erase_visible_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t end) {
+  if (begin >= end) return {};
+  TRY_ASSIGN(const InodePtr inode, changes.get_inode(file));
+  const uint64_t hidden_end = inode->hidden_page_end() * kPageBytes;
+  TRY(erase_data(changes, file, begin, std::min(end, inode->hidden_page_begin() * kPageBytes)));
+  return erase_data(changes, file, std::max(begin, hidden_end), end);
 }
 
 }  // namespace cellfs::volume

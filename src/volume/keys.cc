@@ -99,4 +99,10 @@ store::KeyRange make_volume_range(StorageId volume, VolumeTable table) {
   return store::make_prefix_range(make_key(volume, table, {}));
 }
 
+store::KeyRange make_volume_range(StorageId volume) {
+  std::string prefix;
+  append_ordered(prefix, volume);
+  return store::make_prefix_range(prefix);
+}
+
 }  // namespace cellfs::volume

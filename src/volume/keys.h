@@ -86,5 +86,6 @@ VersionKey parse_change_key(std::string_view key);
 store::KeyRange make_change_range(StorageId volume, Epoch after, Epoch last);
 
 store::KeyRange make_volume_range(StorageId volume, VolumeTable table);
+store::KeyRange make_volume_range(StorageId volume);  // All of its tables.
 
 }  // namespace cellfs::volume

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "volume/deferred_erasure.h"
 #include "volume/difference_source.h"
 #include "volume/receiver.h"
 #include "volume/staging.h"
@@ -21,7 +22,35 @@ pb::VolumeMetadata select_mirrored_fields(const pb::VolumeMetadata& metadata) {
   return selected;
 }
 
+void encode_hidden_ranges(const ChangeSet& changes, pb::MirroredCommit& commit) {
+  for (const auto& [key, before, after] : changes.list_changed_hidden_ranges()) {
+    const bool is_new = before->hidden_page_end() == 0;
+    pb::MirroredCommit::PageRange& range =
+        is_new ? *commit.add_hidden_pages() : *commit.add_erased_pages();
+    range.set_inode(std::to_underlying(key.inode));
+    range.set_begin((is_new ? after : before)->hidden_page_begin());
+    range.set_end(is_new                          ? after->hidden_page_end()
+                  : after->hidden_page_end() == 0 ? before->hidden_page_end()
+                                                  : after->hidden_page_begin());
+  }
+}
+
+// The copies have the same extents, so the standby need not count those that it has hidden.
+Result<> adopt_allocated_bytes(ChangeSet& changes, const pb::MirroredCommit& commit) {
+  for (const pb::MirroredCommit::PageRange& range : commit.hidden_pages()) {
+    for (const pb::StreamRecord& record : commit.changes()) {
+      const pb::Attributes& attributes = record.inode().attributes();
+      if (attributes.inode() != range.inode()) continue;
+      TRY_ASSIGN(pb::Node* const node,
+                 changes.edit_node(NodeKey::for_inode(InodeId{range.inode()})));
+      node->mutable_attributes()->set_allocated_bytes(attributes.allocated_bytes());
+    }
+  }
+  return {};
+}
+
 Result<> apply_metadata(ChangeSet& changes, const pb::VolumeMetadata& source) {
+  if (source.epoch() > changes.get_metadata().epoch()) TRY(erase_all_hidden_pages(changes));
   pb::VolumeMetadata& metadata = changes.edit_metadata();
   *metadata.mutable_settings() = source.settings();
   for (const pb::Snapshot& snapshot : source.snapshots()) {
@@ -75,7 +104,11 @@ Result<std::string> encode_commit(const ChangeSet& changes) {
     *commit.mutable_records()->add_requests() = request;
   if (changes.has_changed_metadata())
     *commit.mutable_metadata() = select_mirrored_fields(changes.get_metadata());
-  if (commit.changes().empty() && !commit.has_records() && !commit.has_metadata()) return "";
+  encode_hidden_ranges(changes, commit);
+  if (commit.changes().empty() && !commit.has_records() && !commit.has_metadata() &&
+      commit.erased_pages().empty()) {
+    return "";
+  }
   const VolumeUsage& usage = changes.get_usage();
   commit.set_version(usage.version);
   commit.set_next_inode(usage.next_inode);
@@ -95,12 +128,17 @@ Result<> apply_commit(Transaction& transaction, const pb::MirroredCommit& commit
   const bool has_data = std::ranges::any_of(
       commit.changes(), [](const pb::StreamRecord& record) { return record.range().has_data(); });
   TRY(changes.check_space(has_data ? store::SpaceUse::kData : store::SpaceUse::kRemoval));
+  for (const pb::MirroredCommit::PageRange& range : commit.erased_pages())
+    TRY(erase_hidden_pages(changes, InodeId{range.inode()}, SIZE_MAX, range.end()));
+  for (const pb::MirroredCommit::PageRange& range : commit.hidden_pages())
+    TRY(hide_pages(changes, InodeId{range.inode()}, range.begin(), range.end()));
   InodeId inode{};
   for (const pb::StreamRecord& record : commit.changes()) {
     if (record.has_inode()) inode = InodeId{record.inode().attributes().inode()};
     const bool is_bulk = record.range().data().size() >= kMinBulkRangeBytes;
     TRY(apply_record(changes, inode, record, is_bulk ? store::Stream::kBulk : store::Stream::kLog));
   }
+  TRY(adopt_allocated_bytes(changes, commit));
   TRY(transaction.import_records(commit.records()));
   VolumeUsage& usage = changes.get_usage();
   usage = {.version = commit.version(),

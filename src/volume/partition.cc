@@ -75,6 +75,7 @@ void Partition::set_cache_bytes(size_t cache_bytes) {
 
 void Partition::collect_status(pb::ServerStatus& status) const {
   implementation_->context.store->collect_status(status);
+  implementation_->reclaimer.collect_status(status);
 }
 
 Result<std::shared_ptr<store::SpaceReservation>> Partition::reserve_space(uint64_t byte_count) {
@@ -83,7 +84,9 @@ Result<std::shared_ptr<store::SpaceReservation>> Partition::reserve_space(uint64
   return reservation;
 }
 
-Result<> Partition::collect_garbage() { return implementation_->reclaimer.collect_once(); }
+Result<> Partition::collect_garbage(const VolumePtr& volume) {
+  return implementation_->reclaimer.delete_snapshots(volume);
+}
 
 Result<> Partition::reclaim_space() { return implementation_->reclaimer.reclaim_all(); }
 

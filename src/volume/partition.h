@@ -50,8 +50,9 @@ class Partition {
   // Blocks until deleted snapshots, removed volumes and dead segment space are reclaimed. The same
   // happens in the background without this call.
   Result<> reclaim_space();
-  // Blocks while it deletes unreferenced snapshots. The cleaner frees their data later.
-  Result<> collect_garbage();
+  // Blocks while it deletes the volume's unreferenced snapshots. The cleaner frees their data
+  // later.
+  Result<> collect_garbage(const VolumePtr& volume);
 
  private:
   struct Implementation;

@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "store/store.h"
 #include "volume/cached_node.h"
+#include "volume/fifo_mutex.h"
 #include "volume/request_table.h"
 
 namespace cellfs::volume {
@@ -30,6 +31,10 @@ struct PartitionContext {
   PartitionContext(const store::StoreOptions& options, std::unique_ptr<store::Store> opened_store)
       : node_cache(options.get_node_cache_bytes(), kNodeOverheadBytes),
         store(std::move(opened_store)) {}
+  ~PartitionContext() {
+    const std::lock_guard lock(closing_mutex);
+    is_closing = true;
+  }
 
   store::Cache<NodeCacheKey, CachedNode> node_cache;
   // After a release, every client of the volume asks for the same list.
@@ -38,7 +43,10 @@ struct PartitionContext {
   RequestTable requests;
   // Held from reading old versions of nodes until the changes to them are durable. Users' mutations
   // only add old versions, so they never take it.
-  std::mutex history_mutex;
+  FifoMutex history_mutex;
+  // The store completes its commits after the workers have ended, so their callbacks check this.
+  std::mutex closing_mutex;
+  bool is_closing = false;
   std::unique_ptr<store::Store> store;
   ThreadPool workers{"volume-worker", kWorkerCount};
 };

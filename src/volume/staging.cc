@@ -60,7 +60,7 @@ Result<> stage_inode(ChangeSet& changes, const pb::StreamInode& record) {
     ++usage.file_count;
   } else if (attributes.type() == pb::FILE_TYPE_REGULAR) {
     if (node->attributes().link_count() == 0) TRY(set_is_orphan(changes, inode, false));
-    TRY(erase_data(changes, inode, attributes.size(), node->attributes().size()));
+    TRY(erase_visible_data(changes, inode, attributes.size(), node->attributes().size()));
   }
   if (attributes.link_count() == 0) TRY(set_is_orphan(changes, inode, true));
 
@@ -85,11 +85,15 @@ Result<> stage_entry(ChangeSet& changes, InodeId directory, const pb::StreamEntr
 
 Result<> stage_range(ChangeSet& changes, InodeId file, const pb::StreamRange& range,
                      store::Stream stream) {
-  TRY(changes.get_regular_file(file));
-  if (range.has_data()) return write_data(changes, file, range.offset(), range.data(), stream);
+  TRY_ASSIGN(const InodePtr inode, changes.get_regular_file(file));
   const uint64_t end = range.offset() + stream::get_range_length(range);
-  return (range.has_damaged_length() ? mark_data_lost : erase_data)(changes, file, range.offset(),
-                                                                    end);
+  if (!range.has_data() && !range.has_damaged_length())
+    return erase_visible_data(changes, file, range.offset(), end);
+  // A standby may have missed the steps that erased these pages in its primary.
+  if (!check_no_hidden_pages(*inode, range.offset(), end))
+    TRY(erase_hidden_pages(changes, file, SIZE_MAX, (end + kPageBytes - 1) / kPageBytes));
+  return range.has_data() ? write_data(changes, file, range.offset(), range.data(), stream)
+                          : mark_data_lost(changes, file, range.offset(), end);
 }
 
 // `change` names the version that the stream replaced. Without a base, there is none.
@@ -185,44 +189,56 @@ Result<SnapshotPin> publish_staging(ChangeSet& changes) {
   return changes.get_state().pin_latest_snapshot(staging.snapshot(), is_new);
 }
 
-Result<> roll_back_staging(const Volume& volume, const TransactionHook& guard) {
-  const auto mutate = [&](auto body) {
-    return volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
-      TRY(run_hook(guard, transaction));
-      return transaction.get_metadata().has_staging() ? body(transaction.get_change_set())
-                                                      : Result<>();
-    });
-  };
-  std::optional<pb::Staging> staging;
-  TRY(mutate([&](ChangeSet& changes) -> Result<> {
-    changes.edit_metadata().mutable_staging()->set_is_sealed(false);
-    staging = changes.get_metadata().staging();
-    return {};
-  }));
-  if (!staging) return {};
+Result<> StagingRollback::mutate(const std::function<Result<>(ChangeSet&)>& body) const {
+  return volume_.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    TRY(run_hook(guard_, transaction));
+    return transaction.get_metadata().has_staging() ? body(transaction.get_change_set())
+                                                    : Result<>();
+  });
+}
 
-  VolumeState& state = volume.get_state();
-  const bool has_base = staging->base_snapshot_id() != 0;
-  store::KeyRange range =
-      has_base ? make_change_range(state.get_id(), staging->base_snapshot_id(), kLiveEpoch)
-               : make_volume_range(state.get_id(), VolumeTable::kNodes);
-  while (!range.is_empty()) {
-    const std::lock_guard lock(state.get_context().history_mutex);
-    TRY_ASSIGN(const auto entries, state.get_store().get_index().scan(range, kRollbackBatchSize));
+Result<bool> StagingRollback::run_step() {
+  VolumeState& state = volume_.get_state();
+  if (!staging_) {
     TRY(mutate([&](ChangeSet& changes) -> Result<> {
-      for (const store::KeyValue& entry : entries) {
-        TRY(roll_back_node(
-            changes, has_base ? parse_change_key(entry.key) : parse_node_key(entry.key), has_base));
-      }
+      changes.edit_metadata().mutable_staging()->set_is_sealed(false);
+      staging_ = changes.get_metadata().staging();
+      const Epoch base = staging_->base_snapshot_id();
+      range_ = base != 0 ? make_change_range(state.get_id(), base, kLiveEpoch)
+                         : make_volume_range(state.get_id(), VolumeTable::kNodes);
       return {};
     }));
+    return staging_.has_value();
   }
-  return mutate([&](ChangeSet& changes) -> Result<> {
-    changes.get_usage().used_bytes = staging->base_used_bytes();
-    changes.get_usage().file_count = staging->base_file_count();
-    changes.edit_metadata().clear_staging();
+  if (range_.is_empty()) {
+    TRY(mutate([&](ChangeSet& changes) -> Result<> {
+      changes.get_usage().used_bytes = staging_->base_used_bytes();
+      changes.get_usage().file_count = staging_->base_file_count();
+      changes.edit_metadata().clear_staging();
+      return {};
+    }));
+    return false;
+  }
+  const bool has_base = staging_->base_snapshot_id() != 0;
+  state.get_store().wait_for_log_admission(state.get_maintenance_account());  // Without the lock.
+  const std::lock_guard lock(state.get_context().history_mutex);
+  TRY_ASSIGN(const auto entries, state.get_store().get_index().scan(range_, kRollbackBatchSize));
+  TRY(mutate([&](ChangeSet& changes) -> Result<> {
+    for (const store::KeyValue& entry : entries) {
+      TRY(roll_back_node(
+          changes, has_base ? parse_change_key(entry.key) : parse_node_key(entry.key), has_base));
+    }
     return {};
-  });
+  }));
+  return true;
+}
+
+Result<> roll_back_staging(const Volume& volume, const TransactionHook& guard) {
+  StagingRollback rollback(volume, guard);
+  while (true) {
+    TRY_ASSIGN(const bool has_more, rollback.run_step());
+    if (!has_more) return {};
+  }
 }
 
 TransactionHook make_staging_guard(uint64_t generation, TransactionHook guard) {

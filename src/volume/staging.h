@@ -24,7 +24,25 @@ Result<bool> stage_truncation_step(ChangeSet& changes, InodeId file, uint64_t si
 // Makes a sealed stream visible.
 Result<SnapshotPin> publish_staging(ChangeSet& changes);
 
-// Blocks. Does nothing if no stream is staged.
+// Discards the staged stream, if there is one, in bounded steps.
+class StagingRollback {
+ public:
+  StagingRollback(Volume volume, TransactionHook guard)
+      : volume_(std::move(volume)), guard_(std::move(guard)) {}
+
+  // Blocks. Returns whether more steps follow.
+  Result<bool> run_step();
+
+ private:
+  Result<> mutate(const std::function<Result<>(ChangeSet&)>& body) const;
+
+  Volume volume_;
+  TransactionHook guard_;
+  std::optional<pb::Staging> staging_;
+  store::KeyRange range_;  // Of the remaining changes, or nodes if the stream has no base.
+};
+
+// Blocks for all of those steps.
 Result<> roll_back_staging(const Volume& volume, const TransactionHook& guard);
 
 // Extends `guard` to fail once the volume's staging generation is no longer `generation`.

@@ -114,6 +114,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::optional<Mutation> take_queued_mutation();
   // Returns false, and leaves `mutation` intact, if it must run on a worker.
   bool try_mutation(Mutation& mutation, ReadMode mode);
+  // In volume_state_erasure.cc. Repeats `mutation` once some hidden pages of `file` are erased.
+  void wait_for_erasure(Mutation mutation, InodeId file);
+  void resume_erasure_waiters(const Result<>& status);
   store::AccountId get_account(const Mutation& mutation) const;
   void complete_without_change(Mutation& mutation, Result<Commit> outcome);
   void commit_changes(Mutation& mutation, ChangeSet& changes, std::string result);
@@ -143,6 +146,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   std::mutex queue_mutex_;
   std::list<Mutation> queued_mutations_;
+  std::list<Mutation> erasure_waiters_;
   bool is_mutating_ = false;
 
   // Used only by the running transaction.

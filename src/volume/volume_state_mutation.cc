@@ -42,16 +42,6 @@ void guard_outcome(Mutation& mutation, std::shared_ptr<CommitMirror> mirror) {
   };
 }
 
-// A failure of its commit also fails every later mutation, so only the body reports `status`.
-Mutation make_erasure_step(Result<>& status) {
-  const auto erase_pages = [&status](Transaction& transaction) -> Result<std::string> {
-    status = erase_some_hidden_pages(transaction.get_change_set());
-    if (!status) return std::unexpected(status.error());
-    return {};
-  };
-  return {.body = erase_pages, .on_done = [](const Result<Commit>&) {}};
-}
-
 }  // namespace
 
 void VolumeState::mutate(Mutation mutation, ReadMode mode) {
@@ -129,13 +119,9 @@ bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
   if (!result) {
     if (result.error().code == ErrorCode::kWouldBlock && mode == ReadMode::kMemoryOnly)
       return false;
-    if (is_hidden_pages_error(result.error())) {
+    if (const std::optional<InodeId> file = find_blocking_file(result.error())) {
       if (mode == ReadMode::kMemoryOnly) return false;
-      Result<> status;
-      Mutation step = make_erasure_step(status);
-      try_mutation(step, mode);
-      status ? mutate(std::move(mutation), mode)  // Behind the mutations that have waited.
-             : complete_without_change(mutation, std::unexpected(status.error()));
+      wait_for_erasure(std::move(mutation), *file);
       return true;
     }
     complete_without_change(mutation, std::unexpected(std::move(result).error()));

@@ -53,10 +53,10 @@ Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
     CO_TRY_ASSIGN(local.incoming_reservation,
                   storage.reserve_space(request.required_bytes() - stored_bytes));
   }
-  // A failure concerns another volume, or recurs in the next round.
+  // A failure recurs in the next round.
   const auto collect_garbage = [&] {
     return context.workers.run_work(*copy.partition, kind,
-                                    [&] { return storage.collect_garbage(); });
+                                    [&] { return storage.collect_garbage(copy.volume); });
   };
   const bool follows_aborted_handoff =
       kind != WorkKind::kUrgent && copy.get_state().fencing_number() != 0;

@@ -329,8 +329,7 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
         if (keeps_changes) return {};
         Result<> reverted = volume::revert_to_snapshot(*copy.volume, base);
         for (int attempt = 0; !reverted && attempt < kMaxCollectionAttemptCount; ++attempt) {
-          // A failure may concern another volume.
-          std::ignore = copy.partition->get_storage().collect_garbage();
+          TRY(copy.partition->get_storage().collect_garbage(copy.volume));
           reverted = volume::revert_to_snapshot(*copy.volume, base);
         }
         return reverted;

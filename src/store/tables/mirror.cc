@@ -20,6 +20,20 @@ Path get_copy_path(const Path& mirror, const std::string& name) {
   return mirror / (name + ".copy");
 }
 
+constexpr char kStagedSuffix[] = ".staged";
+
+Path get_staged_path(const Path& mirror, const std::string& name) {
+  return mirror / (name + kStagedSuffix);
+}
+
+// Whether `path` is, or is becoming, the staged copy of a table that the database still has.
+bool is_staged_copy(const Path& path, const Path& database_directory) {
+  const std::string name = path.filename();
+  const size_t suffix_offset = name.find(kStagedSuffix);
+  return suffix_offset != std::string::npos &&
+         access((database_directory / name.substr(0, suffix_offset)).c_str(), F_OK) == 0;
+}
+
 // Compares a copy with a second read of its source, so that one wrong read is not stored.
 Result<> verify_copy(const File& source, const File& copy, uint64_t size) {
   for (uint64_t offset = 0; offset < size; offset += kMiB) {
@@ -56,6 +70,23 @@ Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t
   return {};
 }
 
+class TableStager : public rocksdb::EventListener {
+ public:
+  explicit TableStager(Path mirror) : mirror_(std::move(mirror)) {}
+
+  // After a failure, update_mirror copies the table and reports the error.
+  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& table) override {
+    if (!table.status.ok() || table.file_size == 0) return;
+    const Path path = table.file_path;
+    const Path staged_path = get_staged_path(mirror_, path.filename());
+    if (!copy_durably(path, staged_path, table.file_size))
+      unlink((staged_path.string() + ".tmp").c_str());
+  }
+
+ private:
+  Path mirror_;
+};
+
 // A file that is missing or unreadable counts as damaged.
 Result<std::string> read_mirror_file(const Path& path) {
   Result<std::string> contents = read_file(path);
@@ -81,7 +112,9 @@ Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
     const bool is_table = file.file_type == rocksdb::kTableFile;
     if (!is_table && file.file_type != rocksdb::kDescriptorFile) continue;
     const Path copy_path = get_copy_path(mirror, file.relative_filename);
-    if (!is_table || access(copy_path.c_str(), F_OK) != 0) {
+    const Path staged_path = get_staged_path(mirror, file.relative_filename);
+    if (!is_table || (access(copy_path.c_str(), F_OK) != 0 &&
+                      rename(staged_path.c_str(), copy_path.c_str()) != 0)) {
       TRY(copy_durably(Path(file.directory) / file.relative_filename, copy_path, file.size));
     }
     list += file.relative_filename + '\n';
@@ -93,7 +126,9 @@ Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
   std::error_code error;  // What remains is removed by the next update.
   for (std::filesystem::directory_iterator entry(mirror, error), end; entry != end;
        entry.increment(error)) {
-    if (!retained_paths.contains(entry->path())) std::filesystem::remove(entry->path(), error);
+    const Path& path = entry->path();
+    if (!retained_paths.contains(path) && !is_staged_copy(path, database.GetName()))
+      std::filesystem::remove(path, error);
   }
   return {};
 }
@@ -127,6 +162,19 @@ Result<> run_without_deletions(rocksdb::DB& database, const std::function<Result
 }
 
 }  // namespace
+
+Result<std::shared_ptr<rocksdb::EventListener>> make_table_stager(const Path& mirror) {
+  // RocksDB can reuse the file numbers of a compaction that did not finish.
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(mirror, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() == kStagedSuffix && unlink(entry->path().c_str()) != 0)
+      return make_system_error(errno, "remove " + entry->path().string());
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return make_system_error(error.value(), "list " + mirror.string());
+  return std::make_shared<TableStager>(mirror);
+}
 
 Result<> update_mirror(rocksdb::DB& database, const Path& mirror) {
   TRY(make_directories(mirror));

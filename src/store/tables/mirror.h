@@ -2,9 +2,15 @@
 // without the copy a single damaged file would cost them all. Every call blocks.
 #pragma once
 
+#include <rocksdb/listener.h>
+
 #include "store/tables/rocksdb_support.h"
 
 namespace cellfs::store {
+
+// A listener with which each compaction copies its own output, so that update_mirror only renames
+// it, and no checkpoint waits for that copy. Call it before each opening of the database.
+Result<std::shared_ptr<rocksdb::EventListener>> make_table_stager(const Path& mirror);
 
 // Copies the files that the mirror lacks, and removes obsolete ones. After a crash, the mirror has
 // its old or its new state.

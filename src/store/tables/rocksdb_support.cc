@@ -69,7 +69,13 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_open_files = 256;
+  // Each checkpoint spans all keys, so each compaction of level 0 rewrites the whole next level.
+  options.max_bytes_for_level_base = 64 * kMiB;
+  options.level0_file_num_compaction_trigger = 8;  // Or at the size above.
+  options.target_file_size_base = 32 * kMiB;
+  options.max_background_compactions = kCompactionThreadCount;
+  options.soft_pending_compaction_bytes_limit = 0;  // Or it uses one thread until it is far behind.
+  options.max_open_files = 512;
   options.bytes_per_sync = kMiB;  // A large burst of writeback would delay the log's syncs.
   options.compaction_readahead_size = kMiB;
   options.avoid_unnecessary_blocking_io = true;

@@ -8,6 +8,8 @@
 
 namespace cellfs::store {
 
+inline constexpr int kCompactionThreadCount = 4;  // For each database.
+
 // Makes compactions background work of `disk_queue`, which may be null.
 std::unique_ptr<rocksdb::CompactionFilter> make_yielding_filter(DiskQueue* disk_queue);
 

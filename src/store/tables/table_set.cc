@@ -1,6 +1,7 @@
 #include "store/tables/table_set.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/experimental.h>
 #include <rocksdb/sst_file_writer.h>
 
@@ -21,6 +22,8 @@ namespace {
 // The greatest prefix, which callers do not use.
 constexpr std::string_view kGenerationKey = "\x08\xff\xff\xff\xff\xff\xff\xff\xff";
 constexpr uint64_t kMinErasuresForCompaction = 10'000;
+
+std::atomic<int> table_set_count = 0;
 
 Result<> remove_tree(const Path& path) {
   std::error_code error;
@@ -82,9 +85,13 @@ TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generatio
       damage_marker_path_(directory / "needs-salvage"),
       report_path_(directory / "salvage-report"),
       block_cache_(rocksdb::NewLRUCache(cache_bytes)),
-      generation_(generation) {}
+      generation_(generation) {
+  // RocksDB has one pool for the process. A slow disk must not occupy the threads of the others.
+  rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(++table_set_count * kCompactionThreadCount,
+                                                        rocksdb::Env::LOW);
+}
 
-TableSet::~TableSet() = default;
+TableSet::~TableSet() { --table_set_count; }
 
 void TableSet::close_database() {
   const std::unique_lock lock(mutex_);
@@ -146,13 +153,31 @@ Result<std::vector<KeyValue>> TableSet::scan(const KeyRange& range, size_t max_c
   });
 }
 
-uint64_t TableSet::count_uncompacted_tables() {
+uint64_t TableSet::get_uncompacted_bytes() {
   const std::shared_lock lock(mutex_);
   if (!database_ || get_property(*database_, rocksdb::DB::Properties::kNumRunningCompactions) == 0)
     return 0;
-  std::string count;
-  CHECK(database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count));
-  return std::stoull(count);
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  return metadata.levels.front().size;
+}
+
+bool TableSet::has_tables_within(const KeyRange& range) {
+  const std::shared_lock lock(mutex_);
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  if (database_) database_->GetLiveFilesMetaData(&tables);
+  return std::ranges::any_of(tables, [&](const rocksdb::LiveFileMetaData& table) {
+    return range.begin <= table.smallestkey && table.largestkey < range.end;
+  });
+}
+
+Result<> TableSet::drop_tables(const KeyRange& range) {
+  return run_with_recovery([&] {
+    const rocksdb::Slice begin(range.begin);
+    const rocksdb::Slice end(range.end);
+    return to_result(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
+                                                 &begin, &end, /*include_end=*/false));
+  });
 }
 
 Result<> TableSet::ingest(std::span<const TableUpdate> updates, pb::StoreCheckpoint checkpoint) {
@@ -266,6 +291,8 @@ Result<> TableSet::open_or_recover() {
 Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) const {
   rocksdb::Options options = make_database_options(block_cache_);
   options.compaction_filter = compaction_filter_.get();
+  TRY_ASSIGN(auto stager, make_table_stager(path / mirror_path_.filename()));
+  options.listeners.push_back(std::move(stager));
   options.create_if_missing = generation_ == 0;
   if (options.create_if_missing) TRY(make_directories(path));  // Otherwise RocksDB logs an error.
   TRY_ASSIGN(auto database, open_database(options, path));

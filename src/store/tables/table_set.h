@@ -41,8 +41,9 @@ class TableSet {
   Result<std::optional<std::string>> get(std::string_view key);
   Result<std::vector<KeyValue>> scan(const KeyRange& range, size_t max_count);
   void set_cache_bytes(size_t cache_bytes);
-  // The ingested tables that wait for a compaction. 0 unless one is running, as on a full disk.
-  uint64_t count_uncompacted_tables();
+  // Of the ingested tables that wait for a compaction. 0 unless one is running, as on a full disk.
+  uint64_t get_uncompacted_bytes();
+  bool has_tables_within(const KeyRange& range);
   // Waits for the running calls and compactions. Later reads and writes fail.
   void close_database();
 
@@ -53,7 +54,8 @@ class TableSet {
   // That of the last ingestion, with its generation. Empty if the tables have none.
   Result<pb::StoreCheckpoint> read_checkpoint();
   uint64_t get_generation() const { return generation_; }
-  // Copies the output of compactions to the mirror.
+  Result<> drop_tables(const KeyRange& range);  // See Store::drop_tables.
+  // Adds the output of compactions to the mirror.
   Result<> refresh_mirror();
   Result<> force_mirror_update();  // The same, also at generation 0.
 

@@ -8,6 +8,19 @@ namespace {
 
 constexpr size_t kMaxStepBytes = 2 * kMiB;  // The disk's queue paces whole steps.
 constexpr size_t kMaxStepOwnerCount = 512;
+// A scan reads a block of every table that may have its range, so nearby owners share one.
+constexpr size_t kMaxScannedOwnerCount = 64;
+constexpr uint64_t kMaxOwnerDistance = 32;  // In inodes, or in the nodes of one inode.
+constexpr size_t kMaxScannedKeyCount = 1024;
+
+bool is_near(const store::BlobOwner& first, const store::BlobOwner& second) {
+  const NodeKey left = get_owner_node(first);
+  const NodeKey right = get_owner_node(second);
+  const uint64_t distance = left.inode == right.inode ? right.node - left.node
+                                                      : std::to_underlying(right.inode) -
+                                                            std::to_underlying(left.inode);
+  return get_owner_volume(first) == get_owner_volume(second) && distance <= kMaxOwnerDistance;
+}
 
 }  // namespace
 
@@ -50,6 +63,7 @@ Result<> SegmentCleaner::run_step() {
 Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
   Plan plan;
   size_t copied_bytes = 0;
+  VersionsByNode versions;  // Of the next owners.
   auto entry = blobs_by_owner_.begin();
   for (size_t count = 0;
        entry != blobs_by_owner_.end() && count < kMaxStepOwnerCount && copied_bytes < kMaxStepBytes;
@@ -58,7 +72,14 @@ Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
     const VolumePtr volume = catalog_.find_volume(get_owner_volume(owner));
     Relocation relocation;
     if (volume && !volume->get_state().is_removed) {
-      TRY_ASSIGN(relocation, copy_blobs_of(volume->get_state(), owner, blobs, batch));
+      if (versions.empty()) {
+        TRY_ASSIGN(versions, load_versions(volume->get_state(), entry));
+      }
+      auto node = versions.extract(get_owner_node(owner));
+      CHECK(!node.empty());
+      TRY_ASSIGN(relocation, copy_blobs_of(std::move(node.mapped()), owner, blobs, batch));
+    } else {
+      versions.clear();
     }
     if (relocation.moves.empty()) {
       entry = blobs_by_owner_.erase(entry);
@@ -71,11 +92,42 @@ Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
   return plan;
 }
 
-Result<Relocation> SegmentCleaner::copy_blobs_of(const VolumeState& volume,
+Result<SegmentCleaner::VersionsByNode> SegmentCleaner::load_versions(const VolumeState& volume,
+                                                                     BlobsByOwner::iterator first) {
+  VersionsByNode versions{{get_owner_node(first->first), {}}};
+  for (auto next = std::next(first);
+       next != blobs_by_owner_.end() && versions.size() < kMaxScannedOwnerCount &&
+       is_near(std::prev(next)->first, next->first);
+       ++next) {
+    versions.try_emplace(get_owner_node(next->first));
+  }
+  const store::KeyIndex& index = context_.store->get_index();
+  store::KeyRange range{make_version_range(volume.get_id(), versions.begin()->first, 0).begin,
+                        make_version_range(volume.get_id(), versions.rbegin()->first, 0).end};
+  // One page shows a single instant, so it misses no version that a commit is replacing.
+  TRY_ASSIGN(const auto entries, index.scan(range, kMaxScannedKeyCount));
+  std::erase_if(versions, [&](const auto& entry) {
+    return make_version_range(volume.get_id(), entry.first, 0).end > range.begin;
+  });
+  if (versions.empty()) {
+    const NodeKey key = get_owner_node(first->first);
+    TRY_ASSIGN(versions[key], load_all_versions(volume, key));
+    return versions;
+  }
+  for (const store::KeyValue& entry : entries) {
+    const VersionKey key = parse_node_key(entry.key);
+    const auto owner = versions.find(key.node);
+    if (owner == versions.end()) continue;
+    TRY_ASSIGN(NodePtr node, parse_node(entry.value));
+    owner->second.push_back({key, std::move(node)});
+  }
+  return versions;
+}
+
+Result<Relocation> SegmentCleaner::copy_blobs_of(std::vector<NodeVersion> versions,
                                                  const store::BlobOwner& owner,
                                                  const BlobSet& blobs, store::Batch& batch) {
-  Relocation relocation;
-  TRY_ASSIGN(relocation.versions, load_all_versions(volume, get_owner_node(owner)));
+  Relocation relocation{.versions = std::move(versions)};
   for (const NodeVersion& version : relocation.versions) {
     for (const Extent& extent : get_extents(version.node.get())) {
       if (!contains_blob(blobs, extent.blob) || relocation.moves.contains(extent.blob)) continue;

@@ -1,5 +1,7 @@
 #include "volume/reclaim/snapshot_collector.h"
 
+#include "volume/change_set.h"
+
 namespace cellfs::volume {
 namespace {
 
@@ -23,20 +25,37 @@ Result<> retire_unreferenced_snapshots(Transaction& transaction) {
   return {};
 }
 
-}  // namespace
-
-bool retire_snapshots(const Volume& volume, MutationGroup& commits) {
-  const auto metadata = volume.get_info().metadata;
-  bool has_unreferenced_snapshot = false;
-  bool are_all_labelled = true;
-  for (const pb::Snapshot& snapshot : metadata->snapshots()) {
-    are_all_labelled &= !snapshot.labels().empty();
-    has_unreferenced_snapshot |= !is_retained(*metadata, snapshot) &&
-                                 !volume.get_state().is_pinned(SnapshotId{snapshot.id()});
-  }
-  if (has_unreferenced_snapshot) commits.submit(volume, retire_unreferenced_snapshots);
-  return are_all_labelled;
+bool has_unreferenced_snapshot(const Volume& volume, const pb::VolumeMetadata& metadata) {
+  return std::ranges::any_of(metadata.snapshots(), [&](const pb::Snapshot& snapshot) {
+    return !is_retained(metadata, snapshot) &&
+           !volume.get_state().is_pinned(SnapshotId{snapshot.id()});
+  });
 }
+
+// Erases, from the changes that followed one deleted snapshot, a batch of the node versions that no
+// snapshot shows any more. A step must be durable before the next step of its volume.
+class HistoryCollector {
+ public:
+  // The volume has a deleted snapshot, and retires none while this object is in use.
+  explicit HistoryCollector(const Volume& volume);
+
+  Result<> submit_step(MutationGroup& commits);
+  bool is_done() const { return changes_.is_empty(); }
+
+ private:
+  struct Erasure;
+
+  Result<std::optional<Erasure>> plan_erasure(const VersionKey& change) const;
+  Result<std::optional<NodeVersion>> find_successor(NodeKey key) const;
+  static Result<> apply_erasure(ChangeSet& changes, const Erasure& erasure, bool& has_skipped);
+
+  Volume volume_;
+  // The remaining snapshots on either side: 0 and the current epoch if there are none.
+  Epoch previous_snapshot_ = 0;
+  Epoch next_snapshot_ = 0;
+  store::KeyRange changes_;
+  std::shared_ptr<bool> has_skipped_ = std::make_shared<bool>();
+};
 
 struct HistoryCollector::Erasure {
   NodeVersion version;                   // Without a node if the change created it.
@@ -126,6 +145,32 @@ Result<> HistoryCollector::apply_erasure(ChangeSet& changes, const Erasure& eras
   if (erasure.version.node) changes.erase_old_version(erasure.version);
   changes.erase_change_key(erasure.version.key);
   return {};
+}
+
+}  // namespace
+
+bool may_have_unreferenced_snapshots(const pb::VolumeMetadata& metadata) {
+  return !metadata.deleted_snapshot_ids().empty() ||
+         std::ranges::any_of(metadata.snapshots(), [](const pb::Snapshot& snapshot) {
+           return snapshot.labels().empty();
+         });
+}
+
+VolumeTask make_snapshot_deletion_task(VolumePtr volume) {
+  return [volume = std::move(volume), collector = std::optional<HistoryCollector>()](
+             MutationGroup& commits) mutable -> Result<bool> {
+    if (!collector || collector->is_done()) {
+      const auto metadata = volume->get_info().metadata;
+      if (has_unreferenced_snapshot(*volume, *metadata)) {
+        commits.submit(*volume, retire_unreferenced_snapshots);
+        return true;
+      }
+      if (metadata->deleted_snapshot_ids().empty()) return false;
+      collector.emplace(*volume);
+    }
+    TRY(collector->submit_step(commits));
+    return true;
+  };
 }
 
 }  // namespace cellfs::volume

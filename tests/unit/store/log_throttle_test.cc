@@ -5,28 +5,35 @@
 namespace cellfs::store {
 namespace {
 
-TEST(LogThrottleTest, LaggingCompactionsRefuseOnlyTheHeavyAccount) {
+constexpr AccountId kLightAccount = 0;
+
+TEST(LogThrottleTest, LightAccountIsAdmittedWhileItIsTheOnlyOneThatLogs) {
+  constexpr AccountId kHeavyAccount = 1;
   LogThrottle throttle;
-  throttle.charge_account(1, 1'000'000);
-  throttle.charge_account(2, 1'000);
-  EXPECT_TRUE(throttle.is_admitted(1, LogThrottle::compute_compaction_lag(20)));
-  EXPECT_FALSE(throttle.is_admitted(1, LogThrottle::compute_compaction_lag(24)));
-  EXPECT_TRUE(throttle.is_admitted(2, LogThrottle::compute_compaction_lag(1000)));
+  throttle.charge_account(kLightAccount, 500 * kKiB);
+  EXPECT_TRUE(throttle.is_admitted(kLightAccount, LogThrottle::kMaxLongLag));
+  throttle.charge_account(kHeavyAccount, 300 * kMiB);
+  EXPECT_TRUE(throttle.is_admitted(kHeavyAccount, 1));
+  EXPECT_FALSE(throttle.is_admitted(kHeavyAccount, LogThrottle::kMinThrottledLag));
+  throttle.reset_accounts();
+  EXPECT_TRUE(throttle.is_admitted(kHeavyAccount, LogThrottle::kMaxLongLag));
 }
 
-TEST(LogThrottleTest, RefusesTheHeavyAccountFirstAndAllAtTheMaximumLag) {
-  constexpr AccountId kHeavy = 1;
-  constexpr AccountId kLight = 2;
-  LogThrottle throttle;
-  throttle.charge_account(kHeavy, 1'000'000);
-  throttle.charge_account(kLight, 10'000);
-  EXPECT_TRUE(throttle.is_admitted(kHeavy, 1));
-  EXPECT_FALSE(throttle.is_admitted(kHeavy, 2));
-  EXPECT_TRUE(throttle.is_admitted(kLight, 2));
-  EXPECT_FALSE(throttle.is_admitted(kLight, LogThrottle::kMaxLag));
-  throttle.reset_accounts();
-  EXPECT_TRUE(throttle.is_admitted(kHeavy, 2));
-  EXPECT_FALSE(throttle.is_admitted(kHeavy, LogThrottle::kMaxLag));
+TEST(LogThrottleTest, AnyNumberOfHeavyAccountsLeavesABoundedLagAndRoomForALightOne) {
+  constexpr uint64_t kCommitBytes = 8 * kKiB;
+  constexpr double kBytesPerLag = 48 * kMiB;
+  for (const AccountId account_count : {1, 10, 500, 20'000}) {
+    LogThrottle throttle;
+    throttle.charge_account(kLightAccount, kCommitBytes / 2);
+    double lag = 0;
+    for (AccountId account = 0; throttle.is_admitted(1 + account, lag);
+         account = (account + 1) % account_count) {
+      throttle.charge_account(1 + account, kCommitBytes);
+      lag += kCommitBytes / kBytesPerLag;
+    }
+    EXPECT_LT(lag, 3.5) << account_count;
+    EXPECT_TRUE(throttle.is_admitted(kLightAccount, lag)) << account_count;
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// SIGKILL at random moments of commits, checkpoints, snapshot deletion and cleaning.
+// SIGKILL at random moments of commits, checkpoints, snapshot deletion, purges and cleaning.
 #include <csignal>
 #include <thread>
 
@@ -32,6 +32,29 @@ class CrashTest : public VolumeFixture {
     });
   }
 
+  // Its directory's changes are logged as patches, and its purge takes several steps.
+  void create_and_remove_volume() {
+    const VolumePtr original = std::exchange(volume_, create_volume(kVolumeId + 1));
+    for (int group = 0; group < 8; ++group) {
+      mutate([&](Transaction& transaction) -> Result<> {
+        for (int index = 0; index < 100; ++index) {
+          TRY_ASSIGN(const InodeId file,
+                     transaction.create_inode(kRootInode, std::to_string(group * 100 + index), {}));
+          TRY(transaction.write_file(file, 0, "x"));
+        }
+        return {};
+      });
+    }
+    remove_volume(std::exchange(volume_, original));
+  }
+
+  static void remove_volume(const VolumePtr& volume) {
+    ASSERT_OK(volume->mutate_and_wait([&](Transaction& transaction) -> Result<> {
+      transaction.remove_volume(*volume);
+      return {};
+    }));
+  }
+
   // Prints each acknowledged version.
   [[noreturn]] void write_until_killed(const Path& directory) {
     close_partition();
@@ -50,6 +73,7 @@ class CrashTest : public VolumeFixture {
       fmt::print("version {}\n", volume_->get_info().usage.version);
       std::fflush(stdout);
       if (random_() % 4 == 0) create_snapshot(std::to_string(random_() % 2));
+      if (random_() % 4 == 0) create_and_remove_volume();
       write_next_version();
     }
   }
@@ -89,7 +113,17 @@ TEST_F(CrashTest, KeepsAcknowledgedCommitsWhole) {
                     make_contents(snapshot.volume_version()));
       }
     }
+    for (const VolumePtr& volume : partition_->list_volumes()) {
+      if (volume == volume_) continue;
+      if (volume->get_info().usage.file_count > 0) expect_healthy(*volume);
+      remove_volume(volume);
+    }
   }
+  // A resumed purge has released each blob exactly once.
+  remove_volume(volume_);
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_EQ(partition_->get_space_usage().live_bytes, 0);
+  EXPECT_LT(partition_->get_space_usage().segment_bytes, 2 * kMiB);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <string>
+#include <thread>
 
 #include "unit/volume/volume_fixture.h"
 #include "volume/extent.h"
@@ -93,6 +94,55 @@ TEST_F(DeferredErasureTest, TruncatedDataStaysAHoleWhenTheFileGrows) {
   expect_remaining_bytes(1);
   write_file(file_, kMiddleOffset, "y");
   EXPECT_EQ(read_byte(kMiddleOffset), 'y');
+}
+
+TEST_F(DeferredErasureTest, WritersEraseThePagesThatTheyNeedWithoutTheReclaimer) {
+  close_partition();
+  partition_ = get_value(Partition::open(options_, [](const auto&) { return true; }));
+  volume_ = find_volume(kVolumeId);
+  mutate([this](Transaction& transaction) { return set_size(transaction, 0); });
+  std::vector<std::jthread> writers;
+  for (const uint64_t offset : {kMiddleOffset + 1, kMiddleOffset / 2 + 1}) {
+    writers.emplace_back([this, offset] {
+      EXPECT_LT(measure_logged_bytes([&](Transaction& transaction) {
+                  return transaction.write_file(file_, offset, "y");
+                }),
+                kMaxLoggedBytes);
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(read_byte(kMiddleOffset), '\0');
+  EXPECT_EQ(read_byte(kMiddleOffset + 1), 'y');
+  EXPECT_NE(get_value(get_reader().get_inode(file_))->hidden_page_end(), 0);
+  expect_remaining_bytes(2);
+}
+
+TEST_F(DeferredErasureTest, ClosingCompletesAMutationThatWaitsForAnErasure) {
+  mutate([this](Transaction& transaction) { return set_size(transaction, 0); });
+  std::optional<ErrorCode> error;
+  bool is_done = false;
+  volume_->mutate({.body = [this](Transaction& transaction) -> Result<std::string> {
+                     TRY(transaction.write_file(file_, kSize - 1, "y"));
+                     return {};
+                   },
+                   .on_done =
+                       [&](const Result<Commit>& commit) {
+                         is_done = true;
+                         if (!commit) error = commit.error().code;
+                       }});
+  reopen_partition();
+  ASSERT_TRUE(is_done);
+  EXPECT_EQ(error.value_or(ErrorCode::kOffline), ErrorCode::kOffline);
+  expect_remaining_bytes(error ? 0 : 1);
+}
+
+TEST_F(DeferredErasureTest, FileThatIsRemovedDuringItsTruncationIsErased) {
+  mutate([this](Transaction& transaction) -> Result<> {
+    TRY(set_size(transaction, kMiddleOffset));
+    return transaction.remove_entry(kRootInode, "file", /*is_directory=*/false);
+  });
+  expect_remaining_bytes(0);
+  EXPECT_EQ(volume_->get_info().usage.file_count, 1);
 }
 
 TEST_F(DeferredErasureTest, SnapshotDirectlyAfterAPunchedHoleHasTheHole) {

@@ -383,6 +383,88 @@ TEST_F(HiddenPageMirrorTest, StandbyErasesPagesThatThePrimaryOnlyHides) {
   EXPECT_EQ(inode->attributes().allocated_bytes(), 2);
 }
 
+// Each seed truncates, punches, writes and snapshots a file whose erasure takes several steps.
+class ErasureMirrorTest : public MirrorTest {
+ protected:
+  static constexpr uint64_t kPageCount = 2500;
+
+  void fill_pages(uint64_t begin, uint64_t end) {
+    const char byte = static_cast<char>('a' + choose_below(26));
+    mutate([&](Transaction& transaction) -> Result<> {
+      for (uint64_t page = begin; page < end; ++page)
+        TRY(transaction.write_file(file_, page * kPageBytes, {&byte, 1}));
+      return {};
+    });
+    for (uint64_t page = begin; page < end; ++page) bytes_[page] = byte;
+  }
+
+  // Returns the most bytes that a commit of the standby has logged.
+  uint64_t ship_and_measure(bool drops_steps) {
+    EXPECT_OK(volume_->mutate_and_wait({}));
+    const auto [first_sequence, records] = mirror_->copy_backlog(SIZE_MAX);
+    uint64_t max_bytes = 0;
+    std::swap(volume_, standby_);
+    for (const std::string& record : records) {
+      pb::MirroredCommit commit;
+      EXPECT_TRUE(commit.ParseFromString(record));
+      if (drops_steps) commit.clear_erased_pages();
+      const auto apply = [&](Transaction& transaction) { return apply_commit(transaction, commit); };
+      max_bytes = std::max(max_bytes, get_value(mutate_as(PrincipalId{1}, apply)).logged_bytes);
+    }
+    std::swap(volume_, standby_);
+    mirror_->confirm_commits(first_sequence + records.size() - 1);
+    return max_bytes;
+  }
+
+  void expect_pages(const Volume& volume) const {
+    const Reader reader = volume.get_reader(ReadMode::kBlocking);
+    EXPECT_EQ(get_value(reader.get_inode(file_))->attributes().allocated_bytes(),
+              kPageCount - std::ranges::count(bytes_, '\0'));
+    std::string actual(kPageCount, '\0');
+    for (uint64_t page = 0; page < kPageCount; ++page) {
+      std::string data;
+      get_value(reader.read_file(file_, page * kPageBytes, 1, data));
+      if (!data.empty()) actual[page] = data[0];
+    }
+    EXPECT_TRUE(actual == bytes_);
+  }
+
+  InodeId file_ = create_file("sparse");
+  std::string bytes_ = std::string(kPageCount, '\0');  // The first of each page.
+};
+
+TEST_P(ErasureMirrorTest, StandbyFollowsInBoundedCommitsAndSurvivesMissedSteps) {
+  random_.seed(GetParam());
+  const bool drops_steps = GetParam() % 2 == 1;
+  fill_pages(0, kPageCount);
+  attach_standby();
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    const uint64_t begin = choose_below(300);
+    const bool is_truncation = choose_below(2) == 0;
+    const uint64_t end = kPageCount - (is_truncation ? 0 : 1 + choose_below(300));
+    mutate([&](Transaction& transaction) {
+      pb::AttributeChanges changes;
+      changes.set_size(begin * kPageBytes);
+      return is_truncation
+                 ? transaction.set_attributes(file_, changes)
+                 : transaction.punch_hole(file_, begin * kPageBytes, (end - begin) * kPageBytes);
+    });
+    std::fill(&bytes_[begin], &bytes_[end], '\0');
+    const uint64_t page = choose_below(kPageCount);
+    fill_pages(page, page + 1);
+    if (choose_below(2) == 0) create_snapshot("0");
+    const uint64_t max_logged_bytes = ship_and_measure(drops_steps);
+    // A step logs up to 200 bytes for each page that a snapshot retains.
+    if (!drops_steps) EXPECT_LT(max_logged_bytes, 512 * 200);
+    expect_pages(*volume_);
+    expect_pages(*standby_);
+    fill_pages(0, kPageCount);
+    ship_and_measure(drops_steps);
+    expect_pages(*standby_);
+  }
+  expect_healthy(*standby_);
+}
+
 // A longer run: CELLFS_SEED_COUNT=500.
 int get_seed_count() {
   const char* count = std::getenv("CELLFS_SEED_COUNT");
@@ -390,6 +472,7 @@ int get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, ::testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasureMirrorTest, ::testing::Range(0, get_seed_count()));
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, ::testing::Range(0, get_seed_count()));
 
 }  // namespace

@@ -181,8 +181,8 @@ TEST_F(SmallDiskTest, OnlyItsReceiverUsesAReservation) {
 }
 
 TEST_F(SmallDiskTest, OnlyTheHeavyUserWaitsForACheckpoint) {
-  std::vector<InodeId> files;  // Their attributes are twice the backlog that starts a checkpoint.
-  while (files.size() < 110) files.push_back(create_file(std::to_string(files.size())));
+  std::vector<InodeId> files;  // Their attributes are thrice the backlog that starts a checkpoint.
+  while (files.size() < 165) files.push_back(create_file(std::to_string(files.size())));
   const auto set_attributes = [&](Transaction& transaction) -> Result<> {
     for (const InodeId file : files)
       TRY(transaction.set_extended_attribute(file, "name", std::string(64 * kKiB, 'x')));
