@@ -10,6 +10,7 @@ mount point of a small file system, and pass --data-interval 1 with a larger --d
 import argparse
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -40,7 +41,7 @@ class Sample:
 
 
 def format_latencies(lines: list[list[str]], kind: str) -> str:
-    durations_ms = sorted(int(line[2]) / 1e6 for line in lines if line[0] == kind) or [0]
+    durations_ms = sorted(int(line[-1]) / 1e6 for line in lines if line[0] == kind) or [0]
     return (f"{kind} p99 {durations_ms[len(durations_ms) * 99 // 100]:.1f} ms, "
             f"slowest {durations_ms[-1]:.0f} ms")
 
@@ -49,7 +50,7 @@ class Benchmark(BenchCell):
     def __init__(self, options: argparse.Namespace) -> None:
         super().__init__(options.directory)
         self.options = options
-        self.partition = self.cell.get_data_directory(SERVER)
+        self.partition = self.cell_directory / "nodes" / SERVER / "data"
         self.count_path = self.directory / "directory_count"
         self.repository: Path = options.repository or self.directory / "repository"
 
@@ -57,9 +58,15 @@ class Benchmark(BenchCell):
         return int(self.count_path.read_text())
 
     def start_cell(self) -> None:
-        self.cell.start(file_servers=2, location_servers=1)
+        up_command = ("cluster", "up", self.cell_directory)
+        if not self.config_path.exists():
+            self.run(*up_command, "--file-servers", 2, "--location-servers", 1)
+        self.stop_cell()
         cache_mib = max(self.options.file_count * METADATA_BYTES_PER_FILE // 10 // MIB, 32)
-        self.cell.set_node_setting(SERVER, "file_server", "cache_size", f"{cache_mib}M")
+        path = self.partition.parent / "node.toml"
+        path.write_text(re.sub(r"\[file_server\]\n(cache_size.*\n)?",
+                               f'[file_server]\ncache_size = "{cache_mib}M"\n', path.read_text()))
+        self.run(*up_command)
         if self.count_path.exists():
             return
         for user in ("heavy", "light"):
@@ -71,6 +78,9 @@ class Benchmark(BenchCell):
             self.run("volume", "create", *names[index:index + 5000], "--owner", "heavy",
                      "--server", SERVER)
         self.count_path.write_text("0")
+
+    def stop_cell(self) -> None:
+        self.run("cluster", "down", self.cell_directory)
 
     def start_clients(self, mode: str, user: str, *arguments: object) -> subprocess.Popen[str]:
         options = self.options
@@ -150,8 +160,9 @@ class Benchmark(BenchCell):
         written_bytes = last.written_bytes - first.written_bytes
         cpu_s = get_peak("process_cpu_seconds_total") - first.metrics["process_cpu_seconds_total"]
         table_bytes = sum(entry.stat().st_size for entry in os.scandir(self.partition / "tables"))
+        live_bytes = last.metrics["cellfs_partition_live_bytes"]
         print(f"  {self.get_directory_count() * FILES_PER_DIRECTORY} files; in MiB: tables "
-              f"{table_bytes // MIB}, live data {last.metrics['cellfs_partition_live_bytes'] / MIB:.0f}"
+              f"{table_bytes // MIB}, live data {live_bytes / MIB:.0f}"
               f", peak garbage {max(sample.get_garbage_bytes() for sample in samples) / MIB:.0f}, "
               f"peak memory {get_peak('process_resident_memory_bytes') / MIB:.0f}, "
               f"written {written_bytes // MIB}; CPU {cpu_s:.0f} s; peak lag of checkpoints "
@@ -212,11 +223,11 @@ class Benchmark(BenchCell):
     def run_restart(self) -> None:
         """After SIGKILL, which comes during writes and with nothing in the page cache."""
         self.create_files(duration_s=5)
-        self.cell.kill_node(SERVER)
+        self.run("cluster", "kill", self.cell_directory, SERVER)
         self.drop_page_cache("tables")
         self.drop_page_cache("segments")
         start_time = time.monotonic()
-        self.cell.start_node(SERVER)
+        self.run("cluster", "start", self.cell_directory, SERVER)
         self.run("file", "list", f"scale.{self.options.volume_count - 1}:/")
         print(f"  to the first listing: {time.monotonic() - start_time:.1f} s")
 
@@ -253,7 +264,7 @@ def main() -> None:
         for phase in options.phases:
             benchmark.run_phase(phase)
     finally:
-        benchmark.cell.stop()
+        benchmark.stop_cell()
 
 
 if __name__ == "__main__":

@@ -18,6 +18,7 @@ constexpr uint64_t kDirectoriesPerGroup = 1000;  // Of all volumes, under one na
 constexpr uint64_t kLargeVolumeInterval = 10;    // Volume 0 has every tenth directory.
 constexpr uint64_t kChurnInterval = 4;           // Of the files in a directory.
 constexpr Duration kProbeInterval = 20ms;
+constexpr size_t kProbeBytes = 64;
 
 struct Options {
   std::string mode;
@@ -120,8 +121,8 @@ class Clients {
           get_or_exit(co_await client_.resolve_volume(fmt::format("scale.{}", volume_index)));
       uint64_t parent = std::to_underlying(kRootInode);
       if (volume_index == 0) {
-        parent = co_await open_directory(
-            view, parent, fmt::format("group_{}", directory / kDirectoriesPerGroup));
+        parent = co_await open_directory(view, parent,
+                                         fmt::format("group_{}", directory / kDirectoriesPerGroup));
       }
       parent = co_await open_directory(view, parent, fmt::format("package_{}", directory));
       const uint64_t stride = options_.mode == "churn" ? kChurnInterval : 1;
@@ -150,37 +151,44 @@ class Clients {
     co_await create_inode(view, parent, name, pb::FILE_TYPE_REGULAR, std::move(contents));
   }
 
-  // A light user, who does not wait for earlier calls. Prints the kind, start and duration of each.
-  Task<> run_probe() {
-    const View view = get_or_exit(co_await client_.resolve_volume("light"));
-    const std::string name = fmt::format("log_{}", get_wall_time_ns());
-    const uint64_t inode =
-        co_await create_inode(view, std::to_underlying(kRootInode), name, pb::FILE_TYPE_REGULAR);
+  struct Probe {
+    View view;
+    uint64_t inode = 0;
     uint64_t acknowledged_size = 0;
     size_t pending_count = 0;
-    const auto time_call = [&](bool is_write) -> Task<> {
-      const int64_t start_ns = get_wall_time_ns();
-      ++pending_count;
-      if (is_write) {
-        pb::WriteFile::Request request;
-        request.set_inode(inode);
-        request.set_is_append(true);
-        request.set_data(std::string(64, 'x'));
-        const auto reply = co_await client_.mutate<pb::WriteFile>(view.to_current(), request);
-        acknowledged_size = std::max(acknowledged_size, get_or_exit(reply).offset() + 64);
-      } else {
-        const uint64_t min_size = acknowledged_size;
-        const auto status = co_await client_.get_status(view.to_current(), InodeId{inode});
-        exit_unless(get_or_exit(status).attributes.size() >= min_size, name);
-      }
-      --pending_count;
-      fmt::print("{} {} {}\n", is_write ? "write" : "read", start_ns,
-                 get_wall_time_ns() - start_ns);
-    };
-    while (!is_stopping || pending_count > 0) {
+  };
+
+  // Prints the call's kind and its duration in ns.
+  Task<> time_call(Probe& probe, bool is_write) {
+    const TimePoint start_time = Clock::now();
+    const View view = probe.view.to_current();
+    ++probe.pending_count;
+    if (is_write) {
+      pb::WriteFile::Request request;
+      request.set_inode(probe.inode);
+      request.set_is_append(true);
+      request.set_data(std::string(kProbeBytes, 'x'));
+      const auto reply = get_or_exit(co_await client_.mutate<pb::WriteFile>(view, request));
+      probe.acknowledged_size = std::max(probe.acknowledged_size, reply.offset() + kProbeBytes);
+    } else {
+      const uint64_t min_size = probe.acknowledged_size;
+      const auto status = get_or_exit(co_await client_.get_status(view, InodeId{probe.inode}));
+      exit_unless(status.attributes.size() >= min_size, "the light user's file");
+    }
+    --probe.pending_count;
+    fmt::print("{} {}\n", is_write ? "write" : "read", (Clock::now() - start_time) / 1ns);
+  }
+
+  // A light user, who does not wait for earlier calls.
+  Task<> run_probe() {
+    Probe probe{get_or_exit(co_await client_.resolve_volume("light"))};
+    probe.inode =
+        co_await create_inode(probe.view, std::to_underlying(kRootInode),
+                              fmt::format("log_{}", get_wall_time_ns()), pb::FILE_TYPE_REGULAR);
+    while (!is_stopping || probe.pending_count > 0) {
       if (!is_stopping) {
-        spawn_task(time_call(/*is_write=*/false));
-        spawn_task(time_call(/*is_write=*/true));
+        spawn_task(time_call(probe, /*is_write=*/false));
+        spawn_task(time_call(probe, /*is_write=*/true));
       }
       co_await loop_.sleep_for(kProbeInterval);
     }

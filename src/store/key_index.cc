@@ -27,7 +27,7 @@ KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
 }
 
 void KeyIndex::apply_operations(std::string_view operations,
- std::deque<std::string>& patched_values, bool is_replay) {
+                                std::deque<std::string>& patched_values, bool is_replay) {
   for (std::string_view rest = operations; !rest.empty();) {
     const std::string_view key = take_operation(rest).key;
     if (!key.empty()) prefetch_for_write(&get_shard(key));

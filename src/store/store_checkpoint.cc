@@ -62,8 +62,8 @@ Result<bool> Store::recover() {
   PatchDecoder decoder(*tables_);
   const auto replay_frame = [&](uint64_t position, std::string_view operations) -> Result<> {
     // After a salvage, the tables' position is unknown.
-    const bool may_be_stored = position <= stored.position() ||
-                               (stored.position() == 0 && tables_->get_generation() > 0);
+    const bool may_be_stored =
+        position <= stored.position() || (stored.position() == 0 && tables_->get_generation() > 0);
     TRY_ASSIGN(const std::string expanded, decoder.expand_patches(operations, may_be_stored));
     apply_operations(expanded, /*is_replay=*/true);
     replay_bytes_ += std::max(operations.size(), kBlockBytes);

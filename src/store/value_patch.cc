@@ -37,7 +37,8 @@ std::optional<uint32_t> PatchEncoder::record_value(std::string_view key, std::st
 void PatchEncoder::add_patch(Batch& batch, std::string_view key, std::string_view base,
                              uint32_t previous_hash, std::string value) {
   const PatchHeader header{compute_checksum(base), static_cast<uint32_t>(value.size())};
-  if (base.size() < kMinPatchedBytes || static_cast<uint32_t>(header.base_checksum) != previous_hash)
+  if (base.size() < kMinPatchedBytes ||
+      static_cast<uint32_t>(header.base_checksum) != previous_hash)
     return batch.put(key, value);
   std::string patch(as_bytes(header));
   patch.resize(value.size() / 2);  // A larger patch is not worth its decoding.

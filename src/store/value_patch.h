@@ -35,7 +35,8 @@ class PatchEncoder {
                         uint32_t previous_hash, std::string value);
 
   std::atomic<uint64_t> checkpoint_count_ = 0;
-  std::array<std::atomic<uint64_t>, 16'384> hashes_{};  // Half of each is of the key, half of the value.
+  std::array<std::atomic<uint64_t>, 16'384>
+      hashes_{};  // Half of each is of the key, half of the value.
 };
 
 // Turns the patches of a replay into puts. Blocks. Not thread-safe.

@@ -45,10 +45,9 @@ void ReclaimThread::update_account(const std::function<bool()>& is_urgent) const
   const bool is_awaited = waiting_caller_count_ > 0 ||
                           space.available_bytes < space.capacity_bytes / 100 ||
                           store_.get_disk_space().needs_cleaning();
-  store::set_background_account(&store_.get_disk_queue(),
-                                is_awaited || (is_urgent && is_urgent())
-                                    ? sched::kUrgentAccount
-                                    : sched::kMaintenanceAccount);
+  store::set_background_account(&store_.get_disk_queue(), is_awaited || (is_urgent && is_urgent())
+                                                              ? sched::kUrgentAccount
+                                                              : sched::kMaintenanceAccount);
 }
 
 }  // namespace cellfs::volume

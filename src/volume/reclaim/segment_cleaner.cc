@@ -16,9 +16,9 @@ constexpr size_t kMaxScannedKeyCount = 1024;
 bool is_near(const store::BlobOwner& first, const store::BlobOwner& second) {
   const NodeKey left = get_owner_node(first);
   const NodeKey right = get_owner_node(second);
-  const uint64_t distance = left.inode == right.inode ? right.node - left.node
-                                                      : std::to_underlying(right.inode) -
-                                                            std::to_underlying(left.inode);
+  const uint64_t distance = left.inode == right.inode
+                                ? right.node - left.node
+                                : std::to_underlying(right.inode) - std::to_underlying(left.inode);
   return get_owner_volume(first) == get_owner_volume(second) && distance <= kMaxOwnerDistance;
 }
 

@@ -111,10 +111,12 @@ bool SpaceCleaner::should_close_segments() {
   next_closing_time_ = now + (is_space_short ? kUrgentClosingInterval : kPassInterval);
   const uint64_t previous_bytes =
       std::exchange(written_bytes_, space.get_usage().segment_bytes + removed_bytes_);
-  const bool is_log_quiet = std::cmp_less(written_bytes_ - previous_bytes, open_garbage_bytes_ / 16);
+  const bool is_log_quiet =
+      std::cmp_less(written_bytes_ - previous_bytes, open_garbage_bytes_ / 16);
   if (candidates_.empty()) return is_space_short || is_log_quiet;
-  return is_space_short && open_garbage_bytes_ > std::max(candidates_.back().get_garbage_bytes(),
-                                                          space.get_headroom(store::SpaceUse::kData));
+  return is_space_short &&
+         open_garbage_bytes_ > std::max(candidates_.back().get_garbage_bytes(),
+                                        space.get_headroom(store::SpaceUse::kData));
 }
 
 void SpaceCleaner::select_segments() {

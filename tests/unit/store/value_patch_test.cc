@@ -22,7 +22,8 @@ class ValuePatchTest : public StoreFixture, public ::testing::WithParamInterface
     } else {
       const std::string base = entry->second;
       entry->second.replace(random_() % base.size(), random_() % 40, std::to_string(random_()));
-      store_->get_patch_encoder().replace_value(batch, key, entry->second, [&] { return base; });
+      store_->get_patch_encoder().replace_value(batch, key, entry->second,
+                                                [&] { return std::string_view(base); });
     }
     return batch;
   }
@@ -66,7 +67,8 @@ TEST_P(ValuePatchTest, OnlyTheFirstChangeAfterACheckpointLogsTheWholeValue) {
     const std::string base = value;
     value.insert(random_() % value.size(), "a new entry");
     Batch batch;
-    store_->get_patch_encoder().replace_value(batch, make_key(1), value, [&] { return base; });
+    store_->get_patch_encoder().replace_value(batch, make_key(1), value,
+                                              [&] { return std::string_view(base); });
     const uint64_t logged_bytes = batch.get_logged_bytes();
     EXPECT_OK(store_->commit_and_wait(std::move(batch)));
     return logged_bytes;

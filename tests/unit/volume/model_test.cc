@@ -408,7 +408,9 @@ class ErasureMirrorTest : public MirrorTest {
       pb::MirroredCommit commit;
       EXPECT_TRUE(commit.ParseFromString(record));
       if (drops_steps) commit.clear_erased_pages();
-      const auto apply = [&](Transaction& transaction) { return apply_commit(transaction, commit); };
+      const auto apply = [&](Transaction& transaction) {
+        return apply_commit(transaction, commit);
+      };
       max_bytes = std::max(max_bytes, get_value(mutate_as(PrincipalId{1}, apply)).logged_bytes);
     }
     std::swap(volume_, standby_);
