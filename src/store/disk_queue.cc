@@ -135,6 +135,7 @@ struct DiskQueue::State {
   std::atomic<uint64_t> refusal_count = 0;
   std::atomic<double> paced_read_rate = 0;
   std::atomic<double> paced_write_rate = 0;
+  std::atomic<uint64_t> written_bytes = 0;
 
   std::jthread dispatcher{[this] {
     set_thread_name("disk-queue");
@@ -179,12 +180,13 @@ void DiskQueue::charge_transfer(const DiskDemand& transfer) {
 void DiskQueue::record_device_write(TimePoint start_time, int64_t byte_count) {
   const TimePoint now = Clock::now();
   const std::scoped_lock lock(state_->mutex);
+  state_->written_bytes += byte_count;
   state_->scheduler.record_device_write(start_time, byte_count, now);
 }
 
 DiskQueue::Statistics DiskQueue::get_statistics() const {
   return {state_->waiting_count, state_->refusal_count, state_->paced_read_rate,
-          state_->paced_write_rate};
+          state_->paced_write_rate, state_->written_bytes};
 }
 
 }  // namespace cellfs::store

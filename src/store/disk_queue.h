@@ -37,6 +37,7 @@ class DiskQueue {
     uint64_t refusal_count = 0;
     double paced_read_bytes_per_second = 0;
     double paced_write_bytes_per_second = 0;
+    uint64_t written_bytes = 0;  // The sum of record_device_write.
   };
 
   static constexpr std::string_view kStuckDetail = "stuck_disk";

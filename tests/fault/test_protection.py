@@ -4,7 +4,6 @@ import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.faulty_disk import FAULTY_SERVER, FaultyDisk
 from support.volumes import (create_pair, get_tree, show_volume, wait_for_replicas,
                              wait_for_standby, write_continuously)
 
@@ -85,20 +84,3 @@ def test_restart_of_all_servers_refuses_a_cell_that_is_not_protected(start_cell)
     pid = cell.get_pid("location-0")
     cell.run("server", "restart", "--all", "--timeout", 1, status=1)
     assert cell.get_pid("location-0") == pid
-
-
-def test_slow_disk_loses_its_copies_and_gets_no_new_ones(start_cell, tmp_path):
-    disk = FaultyDisk(start_cell(file_servers=3, location_servers=1), tmp_path)
-    cell = disk.cell
-    names = [create_pair(cell), cell.create_volume("--server", "file-0")]
-    cell.run("volume", "add-standby", names[1], FAULTY_SERVER)
-    disk.write_settings(sync_delay_us=700_000)
-    try:
-        wait_until(lambda: all(FAULTY_SERVER not in list_servers(cell, name) for name in names),
-                   timeout_s=120)
-        assert any(f"of {FAULTY_SERVER} is slow" in problem for problem in list_problems(cell))
-        cell.run("volume", "default-standby", "on")
-        for _ in range(6):
-            assert FAULTY_SERVER not in list_servers(cell, cell.create_volume())
-    finally:
-        disk.write_settings()

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "proto/standby.pb.h"
+#include "store/disk_queue.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -70,9 +71,12 @@ void LatencyProbes::add_peers(pb::ReportLoad::Request& report) const {
 
 Task<> LatencyProbes::probe_disk(const ServedPartition& partition, Probe& probe) {
   probe.is_running = true;
+  const store::DiskQueue& queue = partition.get_storage().get_disk_queue();
+  const uint64_t initial_bytes = queue.get_statistics().written_bytes;
   const Result<Duration> latency = co_await context_.workers.run_work(
       partition, WorkKind::kUrgent, [&] { return time_durable_write(partition.get_directory()); });
-  probe.window.add_sample(latency.value_or(0s));
+  const uint64_t written_bytes = queue.get_statistics().written_bytes - initial_bytes;
+  probe.window.add_sample(latency ? discount_own_writes(*latency, written_bytes) : 0s);
   probe.is_running = false;
 }
 

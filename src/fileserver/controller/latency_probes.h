@@ -25,6 +25,14 @@ class LatencyWindow {
   size_t sample_count_ = 0;
 };
 
+// A write waits in the device behind the server's own, which keep a saturated disk busy for every
+// probe. So this subtracts the time that the slowest healthy disk needs for `written_bytes`.
+inline Duration discount_own_writes(Duration latency, uint64_t written_bytes) {
+  constexpr uint64_t kMinBytesPerMicrosecond = 20;
+  const auto busy_time = static_cast<int64_t>(written_bytes / kMinBytesPerMicrosecond) * 1us;
+  return std::max<Duration>(latency - busy_time, 1us);
+}
+
 class LatencyProbes {
  public:
   explicit LatencyProbes(Context& context) : context_(context) {}

@@ -28,7 +28,7 @@ constexpr uint64_t kRelievedPercent = 88;
 Duration compute_limit(const std::vector<Duration>& latencies, Duration own, Duration floor) {
   if (latencies.size() < 2) return Duration::max();
   const size_t index = (latencies.size() - 2) / 2;
-  const Duration median = latencies[own != 0s && own <= latencies[index] ? index + 1 : index];
+  const Duration median = latencies[own <= latencies[index] ? index + 1 : index];
   return std::max(floor, kSlowFactor * median);
 }
 
@@ -176,8 +176,9 @@ void HealthTracker::judge_links(const Observation& observation) {
     const LoadTable::ServerLoad* load = observation.loads.find_load(name, observation.now);
     // Its users' traffic queues in the link of an overloaded server.
     if (!load || observation.now < load->saturation_time + kSlowTimeout) continue;
-    const bool is_slow = observation.database.get_server(name).has_slow_link();
     const Duration latency = latencies_by_server[name];
+    if (latency == 0s) continue;
+    const bool is_slow = observation.database.get_server(name).has_slow_link();
     if (judge_speed(record.link, is_slow, latency,
                     compute_limit(latencies, latency, kMinSlowRoundTrip))) {
       add_speed_change(name, 0, !is_slow);

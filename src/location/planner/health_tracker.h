@@ -67,7 +67,7 @@ class HealthTracker {
                           bool is_working);
   void judge_disks(const Observation& observation);
   void judge_links(const Observation& observation);
-  // `latency` is 0 if it is unknown. Returns whether the verdict should change.
+  // Returns whether the verdict should change.
   bool judge_speed(SpeedRecord& record, bool is_slow, Duration latency, Duration limit) const;
   void add_speed_change(const std::string& server, uint64_t store_id, bool is_slow);
 
