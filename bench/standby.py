@@ -17,6 +17,7 @@ FAULTS_BY_ROW: dict[str, list[tuple[str, str]]] = {
     "no_standby": [],
     "no_fault": [],
     "kill": [("kill", "file-0")],
+    "planned_stop": [("stop", "file-0")],
     "freeze": [("pause", "file-0")],
     "kill_with_sync_site": [("kill", "file-0"), ("kill", "sync-site")],
     "freeze_with_sync_site": [("pause", "file-0"), ("pause", "sync-site")],
@@ -33,7 +34,7 @@ def make_workload(row: str, seed: int) -> Workload:
     workload["events"] += [{"at_s": WINDOW_S, "action": action, "node": node}
                            for action, node in FAULTS_BY_ROW[row]]
     workload["events"] += [{"at_s": 2 * WINDOW_S, "node": node,
-                            "action": {"kill": "start", "pause": "resume"}[action]}
+                            "action": "resume" if action == "pause" else "start"}
                            for action, node in FAULTS_BY_ROW[row]]
     return workload
 

@@ -185,6 +185,11 @@ Result<> LocalCell::kill_node(const std::string& name) const {
   return control_server(*node, pb::SERVER_ACTION_STOP, 60s);
 }
 
+Result<> LocalCell::stop_node(const std::string& name) const {
+  TRY_ASSIGN(const NodeConfig* node, find_node(name));
+  return control_server(*node, pb::SERVER_ACTION_STOP, 60s, /*is_forced=*/false);
+}
+
 Result<> LocalCell::wipe_node(const std::string& name) const {
   TRY(kill_node(name));
   const Path data_directory = get_node_directory(**find_node(name)) / "data";
@@ -254,10 +259,10 @@ Result<> LocalCell::start_supervisor(const NodeConfig& node) const {
 }
 
 Result<> LocalCell::control_server(const NodeConfig& node, pb::ServerAction action,
-                                   Duration timeout) const {
+                                   Duration timeout, bool is_forced) const {
   TRY_ASSIGN(auto credentials, rpc::load_credentials(cell_, get_admin_token_path()));
   NodeCaller caller(std::move(credentials), timeout);
-  return caller.run_task(caller.control_server(node, action));
+  return caller.run_task(caller.control_server(node, action, is_forced));
 }
 
 }  // namespace cellfs::supervisor

@@ -57,6 +57,8 @@ class LocalCell {
   [[nodiscard]] Result<> start_node(const std::string& name, Duration timeout = 60s) const;
   // SIGKILL. Returns when the server has exited, and the node stays down.
   [[nodiscard]] Result<> kill_node(const std::string& name) const;
+  // The same, as a planned stop.
+  [[nodiscard]] Result<> stop_node(const std::string& name) const;
   // Kills the node and empties its data directory.
   [[nodiscard]] Result<> wipe_node(const std::string& name) const;
   // Signals the server, for SIGSTOP and SIGCONT.
@@ -78,7 +80,8 @@ class LocalCell {
 
   Result<const NodeConfig*> find_node(const std::string& name) const;
   Result<> start_supervisor(const NodeConfig& node) const;
-  Result<> control_server(const NodeConfig& node, pb::ServerAction action, Duration timeout) const;
+  Result<> control_server(const NodeConfig& node, pb::ServerAction action, Duration timeout,
+                          bool is_forced = true) const;
 
   Path directory_;
   CellConfig cell_;

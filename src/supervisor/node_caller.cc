@@ -15,10 +15,11 @@ std::string describe_node(const NodeConfig& node) {
 
 Path get_node_directory(const NodeConfig& node) { return node.certificate_file.parent_path(); }
 
-Task<Result<>> NodeCaller::control_server(const NodeConfig& node, pb::ServerAction action) {
+Task<Result<>> NodeCaller::control_server(const NodeConfig& node, pb::ServerAction action,
+                                          bool is_forced) {
   pb::ControlServer::Request request;
   request.set_action(action);
-  request.set_is_forced(true);
+  request.set_is_forced(is_forced);
   while (true) {
     rpc::Channel channel(loop_, credentials_, {node.name, node.supervisor_address}, SessionId{0});
     const auto reply = co_await channel.call<pb::ControlServer>(request, deadline_);

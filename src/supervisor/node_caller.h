@@ -21,7 +21,8 @@ class NodeCaller {
   }
 
   // Retries while the supervisor is starting.
-  Task<Result<>> control_server(const NodeConfig& node, pb::ServerAction action);
+  Task<Result<>> control_server(const NodeConfig& node, pb::ServerAction action,
+                                bool is_forced = true);
   // An empty status if the server does not answer.
   Task<pb::ServerStatus> get_server_status(const NodeConfig& node);
   Task<Result<>> wait_until_ready(const NodeConfig& node);

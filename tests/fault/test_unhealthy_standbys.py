@@ -1,7 +1,6 @@
 """A standby that is hung, unreachable or not ready harms neither its primary nor other standbys."""
 
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,7 +9,7 @@ from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 from support.monitoring import fetch_metrics
 from support.node_firewall import NodeFirewall
-from support.volumes import create_pair, show_volume
+from support.volumes import show_volume
 
 FILL_PERMIT_COUNT = 24
 

@@ -64,6 +64,7 @@ Result<> NodeFaults::control_node(Action action, const std::string& node, NodeSt
     return cell_.signal_node(node, SIGSTOP);
   }
   state = NodeState::kDown;
+  if (action == Action::kStop) return cell_.stop_node(node);
   return action == Action::kWipe ? cell_.wipe_node(node) : cell_.kill_node(node);
 }
 

@@ -36,6 +36,7 @@ enum class Action {
   kMove,
   kCorrupt,
   kKill,
+  kStop,
   kPause,
   kResume,
   kStart,
@@ -46,8 +47,8 @@ enum class Action {
   kReconnectClients,
 };
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"backup", "check", "release", "move", "corrupt", "kill", "pause", "resume", "start", "wipe",
-     "kill_tool", "pause_clients", "resume_clients", "reconnect_clients"});
+    {"backup", "check", "release", "move", "corrupt", "kill", "stop", "pause", "resume", "start",
+     "wipe", "kill_tool", "pause_clients", "resume_clients", "reconnect_clients"});
 
 constexpr bool is_node_action(Action action) {
   return action >= Action::kKill && action <= Action::kWipe;

@@ -55,7 +55,7 @@ Action VolumeController::Transition::plan(const Resigning& resigning) {
 
 Action VolumeController::Transition::plan_paired(const Pairing& pairing) {
   const bool is_intact = observation_.read_write->is_intact;
-  const Action mark_rolled_back{.kind = ActionKind::kMarkRolledBack};
+  Action mark_rolled_back{.kind = ActionKind::kMarkRolledBack};
   if (pairing.term != entry_.standby_term()) {
     // The disk has lost a later pairing.
     if (entry_.standby().is_in_sync()) return is_intact ? mark_rolled_back : Action();
@@ -70,7 +70,7 @@ Action VolumeController::Transition::plan_paired(const Pairing& pairing) {
     const bool has_caught_up = observation_.mirror == MirrorStatus::kInSync;
     return has_caught_up && !entry_.standby().is_in_sync() ? in_sync : Action();
   }
-  const Action eviction = make_proposal(pb::STANDBY_CHANGE_EVICT);
+  Action eviction = make_proposal(pb::STANDBY_CHANGE_EVICT);
   if (entry_.standby().is_in_sync()) {
     // The standby may be the only good copy. Without a lease, it takes over by itself.
     if (!is_intact) return {};

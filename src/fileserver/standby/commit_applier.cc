@@ -21,6 +21,12 @@ sched::DiskAccountId make_disk_account(uint64_t volume_id) {
   return static_cast<sched::DiskAccountId>((uint64_t{1} << 32) + static_cast<uint32_t>(volume_id));
 }
 
+// Without parsing `commit`: the fields are serialized in order.
+bool has_changed_contents(std::string_view commit) {
+  constexpr char kLengthDelimited = 2;
+  return commit.starts_with(pb::MirroredCommit::kChangesFieldNumber << 3 | kLengthDelimited);
+}
+
 }  // namespace
 
 // Replies when its last run has ended, on any thread.
@@ -130,6 +136,11 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& 
     const auto run = std::make_shared<Run>(batch, index, find_inflow(message));
     if (!run->inflow || !run->inflow->copy.is_usable()) {
       run->finish_transaction(make_detached_error(message.volume_id()));
+      continue;
+    }
+    // The servers' own commits, such as snapshots, are no sign of a user whom a fill must yield to.
+    if (std::ranges::none_of(message.commits(), has_changed_contents)) {
+      run->submit_transaction();
       continue;
     }
     // A primary before 0.6.0 marks no batch, and sends each large run alone.

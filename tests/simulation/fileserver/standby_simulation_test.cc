@@ -573,7 +573,7 @@ class StandbySimulation {
   }
 
   Outcome fill_standby(Server& server, uint64_t term) {
-    const auto busy = make_error(ErrorCode::kBusy, "the standby is not ready");
+    auto busy = make_error(ErrorCode::kBusy, "the standby is not ready");
     Server& peer = get_peer(server);
     Process& standby = *peer.process;
     if (!is_connected(server.index, peer.index) || now_ < peer.pause_end || !standby.entry_index ||
