@@ -23,4 +23,19 @@ unavailable, writers of that server's other volumes can wait up to 5 s for this 
 
 **Wrong guess.** The known issue blamed the new server alone. The source acknowledged such appends too, during its rounds after the withdrawal.
 
+## The former size in an outage: built and rejected
+
+Once its lease has ended, nobody waits for a mount, so only a size that is too large makes the kernel ask. [The patch](alternatives/unknown-size.patch) sets the largest size for files that are open read-only, and lets the
+probe for remote truncations lower it. A cut-off `sendfile` at the old end then waits instead of returning 0. But the size leaks, and now for files that nobody changes. Six unchanged files, each read by six threads, through five
+pauses of the server of 6 s, on Linux 7.3; wrong results of all calls in one run each:
+
+| | True sizes | With the patch | With the patch, after `umount -l` |
+|---|--:|--:|--:|
+| `FIONREAD` | 0 of 65,493 | 6,835 of 64,473 | 3,578 of 62,611 |
+| `sendfile` | 0 of 160,662 | 0 of 124,239 | 7 of 107,327 |
+| `fstat`, `lseek` | 0 of 95,413 | 0 of 88,948 | 0 of 79,879 |
+
+`FIONREAD` reads the kernel's size without a request, and a detached mount has no path for the probe. An append would start at that size too, so files with a writer could not be covered. Without a server, any size that the
+kernel has is wrong for some call that does not ask. The last true one is wrong only if the file has grown, so it stays, in the [manual](../docs/user/posix.md#calls-that-use-the-kernels-cache).
+
 **Test.** `test_mount_kernel_copies.py`, and the campaign's `lost_callbacks`, which no longer accepts a former size outside a fault.

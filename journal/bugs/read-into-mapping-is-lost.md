@@ -26,3 +26,16 @@ between the lookup and the reply. So a write-back still suffices if the file is 
 
 **Still open:** reads that another mount or file system answers, callers that `/proc` does not show, and before Linux 6.16 a write-back that is queued but
 not yet received when the READ is answered. So is a pinned page of a file with one handle that is written back, and then dropped between the lookup and the reply. Only the first was reproduced.
+
+## A second attempt at the rest
+
+By reading `fuse_direct_io`, `fuse_file_mmap` and `fuse_launder_folio`; none of these was built.
+
+| Option | Why it does not close the bug |
+|---|---|
+| Fail the write-back, so that the page stays | `fuse_launder_folio` does not return the daemon's error, and `fuse_file_mmap` ignores the purge's result |
+| Hold the write-back until all READs are answered, and then retrieve the page | A read pins its first page before it faults on the second, and sends its READ only afterwards. A pinned page that has been cleaned is dropped without any request |
+| Share the write-backs among one user's daemons, in shared memory | It covers only a traced `read` from a second mount of that user, and each mount's write-backs would cost the others' reads a look at `/proc` |
+| `EINTR` for every caller that `/proc` does not show, after any write-back | It would fail ordinary reads beside any SQLite database, on every shared mount whose daemon is not root |
+
+A read from outside the cell sends the mount no request at all, and FUSE has no call that shows a pin. So that case needs the kernel to keep pinned pages. The others could be avoided by a mount without direct I/O, which has [worse losses](../direct-io.md).

@@ -8,6 +8,7 @@ import pytest
 from support.cell import wait_until
 from support.mappings import map_file, store_bytes
 from support.mount import repeat_call, requires_shared_mappings
+from support.volumes import wait_for_standby
 
 MIB = 1 << 20
 
@@ -38,7 +39,8 @@ def test_copy_keeps_a_concurrent_store_beside_its_range(root):
         assert mapping[:] == b"mr"
 
 
-def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount):
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount, has_standby):
     def append_and_copy():
         writer.write(b"x")
         os.fsync(writer)
@@ -46,9 +48,13 @@ def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount):
             os.copy_file_range(reader.fileno(), target.fileno(), 1, len(copied_counts), 0))
 
     volume, copied_counts = cell.create_volume("--server", "file-0"), []
+    if has_standby:
+        cell.run("volume", "add-standby", volume, "file-1")
     local, remote = (start_mount(cell, volume).path for _ in range(2))
     with (open(remote / "log", "ab", 0) as writer, open(local / "log", "rb") as reader,
           open(local / "copy", "wb") as target, repeat_call(append_and_copy)):
         for server in ("file-1", "file-0", "file-1"):
+            if has_standby:
+                wait_for_standby(cell, volume)
             cell.run("volume", "move", volume, server)
     assert set(copied_counts) == {1}
