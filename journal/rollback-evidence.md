@@ -46,7 +46,8 @@ In each case, every running machine has the same inputs as after a power cut. So
 **A lost eviction: pay.** The standby's disk cannot help. Being cut off while the primary evicts it looks the same as the primary and the database losing power together. And a takeover cannot be repaired, since clients have read old data.
 So the precaution now lists the silent servers, and the database refuses a takeover from one of those until it reports or its store is retired. Treating the precaution as a vouch would have blocked every standby. This
 costs a failover only if the standby's machine stayed up (a rebooted one waits anyway), and the primary had not been replaced when a member rebooted, and has not run since. A server counts as silent only if it has never
-reported since the member's start. Otherwise a precaution that is taken late would list a primary that has just died.
+reported since the member's start. Otherwise a precaution that is taken late would list a primary that has just died. The first version logged each refused
+takeover, 20 times a second, so a member now answers those from its copy.
 
 **A lost registration: pay in IDs.** A member also takes the precaution if it is the only one, or has seen another recover while there was no sync site. One member's reboot among intact ones still costs nothing. After a real power cut,
 some file server is usually more than 3 s behind the members, so most cells paid this already.

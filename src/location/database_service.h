@@ -43,6 +43,10 @@ class DatabaseService {
       record_authenticator_.remove_invalid_records(position, request);
       if (request.principals().empty() && !request.has_token_keys()) co_return {};
     }
+    if constexpr (std::is_same_v<Method, pb::ProposeStandbyChanges>) {
+      if (auto reply = rollback_guard_.refuse_unconfirmed_takeovers(caller, request))
+        co_return *std::move(reply);
+    }
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
     if constexpr (std::is_same_v<Method, pb::ReportProgress>) {

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "location/database/commands.h"
+#include "location/database/operations.h"
 
 namespace cellfs::location {
 namespace {
@@ -24,6 +25,24 @@ void add_enrolment_problems(const Database& database, pb::ServerStatus& status) 
         fmt::format("run `cellfs server invite` and `cellfs server enrol` for it, or `cellfs "
                     "server revoke {}` if it is gone",
                     epoch.server()));
+  }
+}
+
+void add_takeover_problems(const Database& database, pb::ServerStatus& status) {
+  for (const std::string& server : database.counters.unconfirmed_servers()) {
+    const auto is_waiting = [&](const auto& item) {
+      const pb::VolumeEntry* entry = database.volumes.find_by_id(item.second);
+      return entry && entry->server() == server && has_unconfirmed_primary(database, *entry);
+    };
+    if (std::ranges::none_of(database.volumes.get_feed(server).ids_by_generation, is_waiting))
+      continue;
+    add_problem(status,
+                fmt::format("the standbys of {} cannot take over, because it has been down since "
+                            "a location server rebooted",
+                            server),
+                fmt::format("start it; if its disks are lost for good, find them with `cellfs "
+                            "partition list {}`, and run `cellfs partition retire`",
+                            server));
   }
 }
 
@@ -167,8 +186,10 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_location_commit_index", consensus.commit_index);
   add_metric(status, "cellfs_location_last_index", consensus.last_index);
   replica_.collect_status(status);
-  replica_.read_database(
-      [&](const Database& database) { add_enrolment_problems(database, status); });
+  replica_.read_database([&](const Database& database) {
+    add_enrolment_problems(database, status);
+    if (consensus.role == raft::Role::kLeader) add_takeover_problems(database, status);
+  });
 
   if (!is_current) {
     add_problem(

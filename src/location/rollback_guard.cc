@@ -104,6 +104,20 @@ Task<> RollbackGuard::confirm_reporting_servers(const auth::Identity& caller, Ti
     std::ignore = co_await execute_skip(request, generate_random_id(), deadline);
 }
 
+std::optional<pb::ProposeStandbyChanges::Reply> RollbackGuard::refuse_unconfirmed_takeovers(
+    const auth::Identity& caller, const pb::ProposeStandbyChanges::Request& request) const {
+  const Database& database = replica_.get_database();
+  std::optional<pb::ProposeStandbyChanges::Reply> reply;
+  for (const pb::StandbyProposal& proposal : request.proposals()) {
+    const pb::VolumeEntry* entry = database.volumes.find_by_id(proposal.volume_id());
+    if (!entry || !is_unconfirmed_takeover(database, caller.name, *entry, proposal))
+      return std::nullopt;
+    if (!reply) reply.emplace();
+    *reply->add_volumes() = *entry;
+  }
+  return reply;
+}
+
 Task<Result<>> RollbackGuard::execute_skip(const pb::SkipLostNumbers::Request& request,
                                            uint64_t client_id, TimePoint deadline) {
   pb::Command command;

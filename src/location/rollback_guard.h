@@ -4,6 +4,7 @@
 
 #include "location/replica.h"
 #include "location/reported_positions.h"
+#include "proto/standby.pb.h"
 
 namespace cellfs::location {
 
@@ -22,6 +23,10 @@ class RollbackGuard {
   Task<Result<>> prepare_change(const auth::Identity& caller, TimePoint deadline);
   // Lets the standbys take over again whose primaries have reported since such a skip.
   Task<> confirm_reporting_servers(const auth::Identity& caller, TimePoint deadline);
+  // The reply, if `request` has only takeovers that await that. They are repeated for as long as
+  // the primary is down, and would displace the audit records.
+  std::optional<pb::ProposeStandbyChanges::Reply> refuse_unconfirmed_takeovers(
+      const auth::Identity& caller, const pb::ProposeStandbyChanges::Request& request) const;
   // As check_call, and kStale if the last vouch follows `vouch_generation` or returns are pending.
   // A retry of the same request, as after kBusy, would delay the caller's own returns.
   Task<Result<>> check_completions(const auth::Identity& caller, uint64_t vouch_generation,

@@ -314,6 +314,7 @@ def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
     roll_back_with_silent_file_server(cell, tmp_path)
     cell.start_node("file-2")
     assert cell.run("file", "get", f"{name}:/file", "-", "--timeout", 10, status=None).stdout == b""
+    assert sum("STANDBY_CHANGE_PROMOTE" in line for line in cell.read_log_lines()) < 10
     cell.start_node("file-1")
     assert cell.read_file(f"{name}:/file") == b"new"
 
@@ -333,6 +334,7 @@ def test_takeover_resumes_once_the_primary_has_reported_or_is_retired(start_cell
     wait_until(lambda: cell.run("user", "create", f"u{uuid.uuid4().hex[:8]}",
                                 status=None).returncode == 0)
     assert show_volume(cell, name)["server"] == "file-1"
+    assert "standbys of file-1 cannot take over" in str(cell.run_json("status")["problems"])
     if is_primary_retired:
         wait_until(lambda: cell.run("partition", "retire", "file-1", store,
                                     status=None).returncode == 0)

@@ -54,6 +54,10 @@ void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
                      const std::string& server);
 // Replaces the out-of-sync standby of a volume that has moved into that standby's zone.
 void separate_standby_zone(const Transaction& transaction, uint64_t volume_id);
+// Whether the primary may have served alone since an eviction that a rollback has lost.
+bool has_unconfirmed_primary(const Database& database, const pb::VolumeEntry& entry);
+bool is_unconfirmed_takeover(const Database& database, const std::string& caller,
+                             const pb::VolumeEntry& entry, const pb::StandbyProposal& proposal);
 // kConflict if the standby is in sync, and the volume's server is silent or has lost its store.
 Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry);
 

@@ -52,15 +52,6 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
   store_volume(database, std::move(entry));
 }
 
-// The primary may have served alone since an eviction that a rollback of the database has lost.
-bool is_unconfirmed_takeover(const Transaction& transaction, const pb::VolumeEntry& entry,
-                             const pb::StandbyProposal& proposal) {
-  return proposal.change() == pb::STANDBY_CHANGE_PROMOTE &&
-         transaction.command.user_name() != entry.server() &&
-         find_element(transaction.database.counters.unconfirmed_servers(), entry.server()) &&
-         !has_lost_store(transaction.database, entry);
-}
-
 // Empty: no standby.
 Result<std::string> select_standby_server(const Transaction& transaction,
                                           const pb::VolumeEntry& entry,
@@ -103,6 +94,19 @@ void separate_standby_zone(const Transaction& transaction, uint64_t volume_id) {
   pb::VolumeEntry entry = *stored;
   replace_standby(transaction, entry, *server);
   store_volume(transaction.database, std::move(entry));
+}
+
+bool has_unconfirmed_primary(const Database& database, const pb::VolumeEntry& entry) {
+  return entry.standby().is_in_sync() &&
+         find_element(database.counters.unconfirmed_servers(), entry.server()) &&
+         !has_lost_store(database, entry);
+}
+
+bool is_unconfirmed_takeover(const Database& database, const std::string& caller,
+                             const pb::VolumeEntry& entry, const pb::StandbyProposal& proposal) {
+  return proposal.change() == pb::STANDBY_CHANGE_PROMOTE && caller != entry.server() &&
+         proposal.expected_term() == entry.standby_term() &&
+         has_unconfirmed_primary(database, entry);
 }
 
 Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry) {
@@ -159,7 +163,9 @@ Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
     const bool precedes_vouch =
         transaction.awaits_lost_entries() &&
         proposal.vouch_generation() < transaction.database.counters.vouch_generation();
-    if (entry && !precedes_vouch && !is_unconfirmed_takeover(transaction, *entry, proposal) &&
+    if (entry && !precedes_vouch &&
+        !is_unconfirmed_takeover(transaction.database, transaction.command.user_name(), *entry,
+                                 proposal) &&
         accepts_proposal(*entry, transaction.command.user_name(), proposal,
                          has_lost_store(transaction.database, *entry))) {
       execute_proposal(transaction, *entry, proposal);
