@@ -20,6 +20,13 @@ constexpr Duration kNameLookupTimeout = 500ms;
 template <typename Method>
 using RepliesByServer = std::map<std::string, Result<typename Method::Reply>>;
 
+// Empty if `counts` is.
+std::string find_most_frequent(const google::protobuf::Map<std::string, uint64_t>& counts) {
+  std::pair<uint64_t, std::string> maximum;
+  for (const auto& [label, count] : counts) maximum = std::max(maximum, {count, label});
+  return maximum.second;
+}
+
 class ControlCommand : public CellCommand {
  protected:
   void add_arguments(Arguments& arguments) override {
@@ -145,16 +152,13 @@ class ShowTop : public ControlCommand {
       return std::llround(count / to_seconds(interval_));
     };
     uint64_t refusal_count = 0;
-    std::pair<uint64_t, std::string> main_refusal;
-    for (const auto& [reason, count] : row.refusal_counts()) {
-      refusal_count += count;
-      main_refusal = std::max(main_refusal, {count, reason});
-    }
+    for (const auto& [reason, count] : row.refusal_counts()) refusal_count += count;
     columns["cost_percent"] = get_rate(100 * to_seconds(Duration(row.cost_ns())));
     columns["calls_per_s"] = get_rate(row.call_count());
     columns["bytes_per_s"] = get_rate(row.byte_count());
     columns["refusals_per_s"] = get_rate(refusal_count);
-    columns["refusal_reason"] = main_refusal.second;
+    columns["refusal_reason"] = find_most_frequent(row.refusal_counts());
+    columns["limited_by"] = find_most_frequent(row.delay_counts());
     return columns;
   }
 

@@ -2,8 +2,7 @@
 // objects and ordinary pages for buffers (journal/tail-latency.md).
 //
 // Calls are bound by TLB misses on small objects. But buffers are most of the heap's growth, and on
-// a virtual machine the first access to a huge page can stall a thread for 8 ms. An over-aligned
-// allocation of any size gets huge pages, which is how hash tables ask for them. Low-priority
+// a virtual machine the first access to a huge page can stall a thread for 8 ms. Low-priority
 // threads get ordinary pages, because their many short-lived objects would cause most such stalls.
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>

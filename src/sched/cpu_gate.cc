@@ -7,6 +7,13 @@ void CpuGate::add_backlog(Duration change, bool is_light) {
   if (is_light) light_.backlog += change;
 }
 
+void CpuGate::record_usage(UserFlow& flow, Duration total_time) {
+  if (total_time > flow.charged_time)
+    queue_.charge_external_cost(flow, (total_time - flow.charged_time) / 1ns);
+  // An estimate whose calls never came expires.
+  flow.charged_time = std::clamp(flow.charged_time, total_time, total_time + kLoopBurst);
+}
+
 void CpuGate::record_light_wait(Duration wait, TimePoint now) {
   update_heavy_share(now);
   ++light_count_;
@@ -37,9 +44,10 @@ std::optional<CpuGate::Admission> CpuGate::pop_admission(TimePoint now) {
   return Admission{queue_.pop_next(), flow, is_light};
 }
 
-void CpuGate::charge_admission(const Admission& admission, Duration cpu_time, int loop_count,
-                               TimePoint now) {
-  queue_.charge(admission.flow, cpu_time / 1ns, loop_count);
+void CpuGate::charge_admission(const Admission& admission, Duration cpu_time, TimePoint now) {
+  queue_.charge(admission.flow, cpu_time / 1ns);
+  if (&admission.flow != &maintenance_flow_)
+    static_cast<UserFlow&>(admission.flow).charged_time += cpu_time;
   if (admission.is_light) {
     light_.free_time = std::max(light_.free_time, now) + cpu_time;
   } else {

@@ -13,6 +13,11 @@ namespace cellfs::sched {
 // shrinks while light calls are late. Not thread-safe.
 class CpuGate {
  public:
+  // One user on this loop.
+  struct UserFlow : FairQueue::Flow {
+    Duration charged_time{0};  // Of the user's total in `record_usage`.
+  };
+
   struct Admission {
     FairQueue::Entry& entry;
     FairQueue::Flow& flow;
@@ -23,6 +28,15 @@ class CpuGate {
   FairQueue& get_queue() { return queue_; }
   FairQueue::Flow& get_maintenance_flow() { return maintenance_flow_; }
 
+  // Whether users compete for the loop. Only then does CPU time count against their shares.
+  bool is_contended() const { return queue_.has_next(); }
+  bool is_over_share(const UserFlow& flow) const {
+    return is_contended() && !queue_.is_light(flow);
+  }
+  // `total_time` is what the user has used on all contended loops. So neither more connections nor
+  // speculative calls gain a user anything.
+  void record_usage(UserFlow& flow, Duration total_time);
+
   // The backlog is the CPU time of the granted calls that wait for the loop.
   void add_backlog(Duration change, bool is_light);
   // `wait` is from the arrival of a light user's input until its turn.
@@ -31,9 +45,8 @@ class CpuGate {
   // Removes the next entry that may pass. Call it after every change, and each kProbeInterval while
   // the queue has entries. `charge_admission` must follow.
   std::optional<Admission> pop_admission(TimePoint now);
-  // A user who waits on `loop_count` loops has that fraction of a share on each.
-  void charge_admission(const Admission& admission, Duration cpu_time, int loop_count,
-                        TimePoint now);
+  // `cpu_time` is an estimate, which `record_usage` deducts.
+  void charge_admission(const Admission& admission, Duration cpu_time, TimePoint now);
 
  private:
   struct Budget {

@@ -6,14 +6,14 @@ namespace cellfs::sched {
 
 void CreditExchange::leave_gate() {
   set_awaiting_turn(false);
-  if (!is_queued()) return;
-  const FairQueue::Flow* flow = get_flow();
   gate_.get_queue().remove(*this);
-  record_gate_exit(flow);
+  user_flow_ = nullptr;
 }
 
-void CreditExchange::record_gate_exit(const FairQueue::Flow* flow) {
-  if (flow == user_flow_ && flow->get_entry_count() == 0) --get_gate_count();
+void CreditExchange::record_cpu_time(Duration time) {
+  ledger_.record_cpu_time(time);
+  if (user_flow_ != nullptr && gate_.is_contended() && !ledger_.is_maintenance())
+    gate_.record_usage(*user_flow_, add_contended_cpu_time(time));
 }
 
 void CreditExchange::set_awaiting_turn(bool is_awaiting) {
@@ -32,7 +32,6 @@ void CreditExchange::record_turn(TimePoint arrival_time, TimePoint poll_time, bo
 }
 
 std::optional<Credits> CreditExchange::exchange_credits(TimePoint now) {
-  ledger_.admit_speculative_calls(get_speculative_credit());
   request_admission(get_speculative_credit());
   admit_connections(gate_, now, this);
   if (const auto report = ledger_.take_report()) connection_.submit_report(*report);
@@ -54,12 +53,10 @@ void CreditExchange::admit_connections(CpuGate& gate, TimePoint now, const Credi
 }
 
 void CreditExchange::pass_gate(const CpuGate::Admission& admission, TimePoint now) {
-  const int gate_count = &admission.flow == user_flow_ ? get_gate_count().load() : 1;
-  record_gate_exit(&admission.flow);
   gate_.add_backlog(-cpu_backlog_, is_admission_light_);
   is_admission_light_ = admission.is_light;
   gate_.add_backlog(cpu_backlog_, is_admission_light_);
-  gate_.charge_admission(admission, ledger_.admit_calls(), gate_count, now);
+  gate_.charge_admission(admission, ledger_.admit_calls(), now);
   request_admission(get_speculative_credit());
 }
 
@@ -78,7 +75,6 @@ Credits CreditExchange::get_speculative_credit() const {
 void CreditExchange::request_admission(const Credits& allowance) {
   if (is_queued() || !ledger_.needs_admission(allowance)) return;
   const bool has_minimum_share = ledger_.is_maintenance() && !user_flow_->is_suspended();
-  if (!has_minimum_share && user_flow_->get_entry_count() == 0) ++get_gate_count();
   gate_.get_queue().push(has_minimum_share ? gate_.get_maintenance_flow() : *user_flow_, *this);
 }
 

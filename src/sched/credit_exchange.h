@@ -29,13 +29,14 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
   CreditExchange(Connection& connection, CpuGate& gate) : connection_(connection), gate_(gate) {}
 
   // `user_flow` is shared by the user's connections on this loop. Must precede the first frame.
-  void join_gate(FairQueue::Flow& user_flow) { user_flow_ = &user_flow; }
+  void join_gate(CpuGate::UserFlow& user_flow) { user_flow_ = &user_flow; }
   void leave_gate();
 
   // Granted calls count as the gate's backlog while their connection waits for a turn.
   void set_awaiting_turn(bool is_awaiting);
-  // Whether those calls have passed the gate as a heavy user's.
-  bool has_heavy_backlog() const { return cpu_backlog_ > 0s && !is_admission_light_; }
+  // Whether the user has used more than a share of the CPUs while others wait for them.
+  bool is_over_cpu_share() const { return user_flow_ && gate_.is_over_share(*user_flow_); }
+  void record_cpu_time(Duration time);
   // The input of the turn that begins has reached the kernel at `arrival_time`, and the loop has
   // seen it at `poll_time`.
   void record_turn(TimePoint arrival_time, TimePoint poll_time, bool is_user_light, TimePoint now);
@@ -48,6 +49,7 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
   static void admit_connections(CpuGate& gate, TimePoint now,
                                 const CreditExchange* caller = nullptr);
 
+  bool is_in_gate() const { return is_queued(); }
   // Whether the client exceeds its limit while the server has no spare capacity.
   bool must_disconnect() const;
 
@@ -58,12 +60,10 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
   Credits get_speculative_credit() const;
   void request_admission(const Credits& allowance);
   void pass_gate(const CpuGate::Admission& admission, TimePoint now);
-  // Call it after the connection has left the queue of `flow`.
-  void record_gate_exit(const FairQueue::Flow* flow);
 
   Connection& connection_;
   CpuGate& gate_;
-  FairQueue::Flow* user_flow_ = nullptr;
+  CpuGate::UserFlow* user_flow_ = nullptr;
   Duration cpu_backlog_{0};  // As added to that of the gate.
   Duration input_wait_{0};
   bool is_admission_light_ = true;  // The last one.

@@ -90,14 +90,6 @@ bool CreditLedger::needs_admission(const Credits& allowance) const {
          report_.demand.exceeds(get_maximum(granted_, report_.used + allowance));
 }
 
-void CreditLedger::admit_speculative_calls(const Credits& allowance) {
-  if (!needs_admission(allowance) ||
-      report_.demand.call_count > report_.used.call_count + allowance.call_count)
-    return;
-  admitted_call_count_ = report_.demand.call_count;
-  needs_report_ = true;
-}
-
 Duration CreditLedger::admit_calls() {
   const int64_t max_call_count =
       recent_call_count_ == 0 ? 1 : std::max<int64_t>(kSliceDuration / get_mean_cpu_time(), 1);
@@ -111,6 +103,12 @@ Duration CreditLedger::get_cpu_backlog() const {
   const int64_t call_count =
       std::min(granted_.call_count, report_.demand.call_count) - report_.used.call_count;
   return call_count > 0 ? call_count * get_mean_cpu_time() : 0s;
+}
+
+bool CreditLedger::awaits_grant() const {
+  return std::min(report_.demand.call_count, admitted_call_count_) >
+             std::max(granted_.call_count, limit_.call_count) ||
+         has_uncovered_request() || report_.output_bytes > granted_output_bytes_;
 }
 
 std::optional<CreditReport> CreditLedger::take_report() {

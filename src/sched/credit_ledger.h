@@ -35,9 +35,6 @@ class CreditLedger {
   // Whether the client waits for more than `allowance`, and that demand has yet to pass the
   // CpuGate.
   bool needs_admission(const Credits& allowance) const;
-  // If `allowance` covers the number of the waiting calls, they lack no CPU time, and may ask the
-  // pool for their bytes without the CpuGate.
-  void admit_speculative_calls(const Credits& allowance);
   // Lets the next calls ask the pool for credit. Returns their expected CPU time.
   Duration admit_calls();
   // The expected CPU time of the granted calls that have not begun.
@@ -58,6 +55,8 @@ class CreditLedger {
   int64_t get_mean_reply_bytes() const { return report_.mean_reply_bytes; }
   // Whether a request that has begun needs a grant for its remaining bytes.
   bool has_uncovered_request() const { return report_.announced_bytes > limit_.byte_count; }
+  // Whether admitted calls, or the bytes of a request or reply, wait for the pool.
+  bool awaits_grant() const;
   // Whether the client has sent more than any limit has allowed.
   bool is_overdrawn() const { return report_.used.exceeds(highest_limit_); }
 

@@ -26,8 +26,10 @@ class CreditPool {
     Credits get_allowance() const;  // The speculative credit.
     bool has_spare_capacity() const { return !was_delayed_ && get_allowance().call_count > 0; }
     bool is_over_share() const { return user_->is_over_share; }
-    // The number of CpuGates in which the member's user waits. They maintain it.
-    std::atomic<int>& get_gate_count() const { return route_->user_lane.user->gate_count; }
+    // Returns the new total of the member's user. See CpuGate::record_usage.
+    Duration add_contended_cpu_time(Duration time) const {
+      return Duration(route_->user_lane.user->contended_cpu_time_ns += time / 1ns);
+    }
 
    private:
     friend class CreditPool;
@@ -93,7 +95,7 @@ class CreditPool {
     FairQueue::Flow flow;
     std::atomic<int64_t> member_count = 0;
     std::atomic<bool> is_over_share = false;
-    std::atomic<int> gate_count = 0;
+    std::atomic<int64_t> contended_cpu_time_ns = 0;
     int transfer_lane_count = 0;
     std::map<std::string, Route> routes;
   };

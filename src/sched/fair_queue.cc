@@ -57,10 +57,8 @@ void FairQueue::insert_flow(Flow& flow) {
   flows_.insert(flow);
 }
 
-void FairQueue::charge(Flow& flow, int64_t cost, int factor) {
-  const int64_t max_debt = kMaxDebtInBursts * burst_;
-  flow.finish_time_ = std::min(std::max(flow.finish_time_, virtual_time_) + cost * factor,
-                               virtual_time_ + max_debt);
+void FairQueue::charge(Flow& flow, int64_t cost) {
+  const int64_t finish_time = std::max(flow.finish_time_, virtual_time_) + cost;
   if (flow.minimum_share_ > 0) {
     const auto covering_cost = static_cast<int64_t>(cost / flow.minimum_share_);
     flow.due_cost_ =
@@ -73,6 +71,15 @@ void FairQueue::charge(Flow& flow, int64_t cost, int factor) {
   undivided_cost_ += cost;
   virtual_time_ += undivided_cost_ / flow_count;
   undivided_cost_ %= flow_count;
+  set_finish_time(flow, finish_time);
+}
+
+void FairQueue::charge_external_cost(Flow& flow, int64_t cost) {
+  set_finish_time(flow, std::max(flow.finish_time_ + cost, virtual_time_));
+}
+
+void FairQueue::set_finish_time(Flow& flow, int64_t time) {
+  flow.finish_time_ = std::min(time, virtual_time_ + kMaxDebtInBursts * burst_);
   if (!flow.is_linked()) return;
   flows_.erase(flows_.iterator_to(flow));
   insert_flow(flow);

@@ -63,8 +63,9 @@ class FairQueue {
   static void move_to_front(Entry& entry);
   // Does nothing if `entry` is not queued.
   void remove(Entry& entry);
-  // `cost` uses up `factor` times as much of the flow's share.
-  void charge(Flow& flow, int64_t cost, int factor = 1);
+  void charge(Flow& flow, int64_t cost);
+  // For a `cost` that `flow` has incurred outside this queue, at any time since its last charge.
+  void charge_external_cost(Flow& flow, int64_t cost);
   // Makes `flow` follow the light ones, whatever it has saved.
   void mark_heavy(Flow& flow);
   // Unused capacity repays every flow's debt.
@@ -97,6 +98,7 @@ class FairQueue {
   Flow& get_next_flow();
   void update_flow(Flow& flow);
   void insert_flow(Flow& flow);
+  void set_finish_time(Flow& flow, int64_t time);
 
   int64_t burst_;
   int64_t virtual_time_ = 0;

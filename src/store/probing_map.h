@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <boost/align/aligned_allocator.hpp>
 #include <boost/container_hash/hash.hpp>
 #include <optional>
 #include <utility>
@@ -52,8 +51,8 @@ class ProbingMap {
 
  private:
   using Slot = std::optional<std::pair<Key, Value>>;
-  // Over-aligned to get huge pages: see heap/heap.cc.
-  using Slots = std::vector<Slot, boost::alignment::aligned_allocator<Slot, kCacheLineBytes>>;
+  // In ordinary pages. The fault of a huge page would hold the caller's lock for up to 7 ms.
+  using Slots = std::vector<Slot>;
 
   static constexpr size_t kMinSlotCount = 4;
 

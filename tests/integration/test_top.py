@@ -53,6 +53,7 @@ def test_top_shows_a_cap_and_its_refusals(cell, background_writer):
     cell.run("user", "cap", "alice", "--calls", 2)
     wait_for_row(cell, "caps", user="alice", calls_per_s=2)
     wait_for_row(cell, "users", user="alice", refusal_reason="user_cap")
+    wait_for_row(cell, "users", user="alice", limited_by="user_cap")
     cell.run("user", "uncap", "alice")
     assert cell.run_json("top", "--interval", "10ms")["caps"] == []
 

@@ -178,6 +178,8 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
     if (!call.is_refused) shard.get_metrics().user_waits.record_duration(now - call.arrival_time);
     if (!is_in_handler_ && now >= call.queue_time + sched::kQueueTimeout)
       account.call_limit.record_timeout(now);
+    if (!is_in_handler_ && now >= call.arrival_time + sched::kCongestionDelay)
+      connection_.record_delay(sched::Resource::kDisk);
   }
   if (call.added_cost > 0s) connection_.charge_cost(call.added_cost);
   // Lease renewals alone would keep a user over a low cap forever.

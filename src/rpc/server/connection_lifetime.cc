@@ -164,6 +164,7 @@ void ServerConnection::close() {
     shard_->get_context().credits.remove_member(credits_);
   }
   shard_->get_scheduler().cancel(*this);
+  TurnScheduler::cancel_flush(*this);
   timer_.cancel();
   transport_.reset();
   update_buffer_size();

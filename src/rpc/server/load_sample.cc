@@ -16,6 +16,10 @@ void add_usage(pb::LoadRow& row, const Usage& usage) {
     const std::string label = get_refusal_label(static_cast<pb::RefusalReason>(reason));
     (*row.mutable_refusal_counts())[label] += usage.refusal_counts[reason];
   }
+  for (size_t resource = 0; resource < usage.delay_counts.size(); ++resource) {
+    if (const uint64_t count = usage.delay_counts[resource])
+      (*row.mutable_delay_counts())[sched::kResourceLabels[resource]] += count;
+  }
 }
 
 void keep_costliest_rows(google::protobuf::RepeatedPtrField<pb::LoadRow>& rows, int count) {
@@ -31,6 +35,7 @@ Usage& Usage::operator+=(const Usage& other) {
   byte_count += other.byte_count;
   cost += other.cost;
   std::ranges::transform(refusal_counts, other.refusal_counts, refusal_counts.begin(), std::plus());
+  std::ranges::transform(delay_counts, other.delay_counts, delay_counts.begin(), std::plus());
   return *this;
 }
 

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "proto/control.pb.h"
 #include "proto/rpc.pb.h"
+#include "sched/resource.h"
 
 namespace cellfs::rpc {
 
@@ -18,6 +19,7 @@ struct Usage {
   uint64_t byte_count = 0;
   Duration cost{0};
   std::array<uint64_t, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
+  std::array<uint64_t, sched::kResourceLabels.size()> delay_counts{};
 };
 
 // What `cellfs top` measures. It is recorded only while an operator asks, so it is otherwise free.

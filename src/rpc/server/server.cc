@@ -194,6 +194,12 @@ void Server::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_rpc_waiting_connections",
              state_->sum_metric(&ShardMetrics::waiting_connection_count));
   context.credits.collect_status(status);
+  for (size_t resource = 0; resource < sched::kResourceLabels.size(); ++resource) {
+    const double count = state_->sum_metric(
+        [resource](ShardMetrics& metrics) -> auto& { return metrics.delay_counts[resource]; });
+    add_metric(status, "cellfs_rpc_delays_total", count,
+               {{"resource", sched::kResourceLabels[resource]}});
+  }
   for (int reason = 0; reason < pb::RefusalReason_ARRAYSIZE; ++reason) {
     const double count = state_->sum_metric(
         [reason](ShardMetrics& metrics) -> auto& { return metrics.refusal_counts[reason]; });

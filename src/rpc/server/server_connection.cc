@@ -30,12 +30,12 @@ void ServerConnection::schedule_turn() {
   if (is_in_turn_ || is_queued()) return;
   const TimePoint input_time = transport_->has_frame() ? calls_.get_arrival_time() : readable_time_;
   const bool has_input = input_time != TimePoint::max();
-  if (!has_input && (is_flush_scheduled_ || !transport_->can_send())) return;
+  if (!has_input && (is_flush_scheduled() || !transport_->can_send())) return;
   const bool can_shed =
       has_input && phase_ == Phase::kEstablished && !transport_->is_closed_by_peer();
   credits_.set_awaiting_turn(true);
   // Among hundreds of heavy users, each uses so little of a loop that it would count as light.
-  if (credits_.has_heavy_backlog()) shard_->get_scheduler().mark_heavy(get_flow());
+  if (credits_.is_over_cpu_share()) shard_->get_scheduler().mark_heavy(get_flow());
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? input_time + sched::kQueueTimeout : TimePoint::max());
   // A handshake ends before another begins. Its client can no longer be told that it waits.
@@ -56,12 +56,12 @@ TurnScheduler::Flow& ServerConnection::get_call_flow() const {
 
 void ServerConnection::charge_flow(TurnScheduler::Flow& flow, Duration cost) {
   shard_->get_scheduler().charge(flow, cost);
-  if (&flow != &shard_->get_handshake_flow()) credits_.get_ledger().record_cpu_time(cost);
+  if (&flow != &shard_->get_handshake_flow()) credits_.record_cpu_time(cost);
   record_usage({.cost = cost});
 }
 
 bool ServerConnection::is_over_share() const {
-  return credits_.is_over_share() || account_->gate_flow.get_entry_count() > 1 ||
+  return credits_.is_over_share() || credits_.is_over_cpu_share() ||
          !shard_->get_scheduler().is_light(account_->flow);
 }
 
@@ -207,14 +207,12 @@ void ServerConnection::post_grant(const sched::Grant& grant) {
 }
 
 void ServerConnection::schedule_flush() {
-  if (std::exchange(is_flush_scheduled_, true)) return;
-  shard_->get_loop().defer([self = shared_from_this()] { self->flush_output(); });
+  if (phase_ != Phase::kClosed) shard_->get_scheduler().schedule_flush(*this);
 }
 
 // Short output does not wait for the user's turn, because other users may be waiting for it.
 void ServerConnection::flush_output() {
-  is_flush_scheduled_ = false;
-  if (phase_ == Phase::kClosed) return;
+  const auto self = shared_from_this();
   const TimePoint start_time = Clock::now();
   if (!send_output(start_time, shard_->get_scheduler().get_waiting_count() > 0
                                    ? kMaxRecordContentBytes
@@ -242,6 +240,11 @@ void ServerConnection::exchange_credits(TimePoint now) {
                                           credits_.get_ledger().is_busy() ? 0 : kNotBusy);
   }
   shard_->track_gated_users(now);
+  if (credits_.is_in_gate()) {
+    record_delay(account_->lacking_resource.value_or(sched::Resource::kCpu));
+  } else if (credits_.get_ledger().awaits_grant()) {
+    record_delay(sched::Resource::kLink);
+  }
 }
 
 void ServerConnection::submit_report(const sched::CreditReport& report) {
@@ -252,6 +255,13 @@ void ServerConnection::record_refusal(pb::RefusalReason reason) {
   ++shard_->get_metrics().refusal_counts[reason];
   Usage usage;
   usage.refusal_counts[reason] = 1;
+  record_usage(usage);
+}
+
+void ServerConnection::record_delay(sched::Resource resource) {
+  ++shard_->get_metrics().delay_counts[std::to_underlying(resource)];
+  Usage usage;
+  usage.delay_counts[std::to_underlying(resource)] = 1;
   record_usage(usage);
 }
 

@@ -46,6 +46,7 @@ class ServerConnection : public Peer,
 
   // For metrics and `cellfs top`.
   void record_refusal(pb::RefusalReason reason);
+  void record_delay(sched::Resource resource);
   void record_usage(const Usage& usage);
   ConnectionTrace* get_trace() const { return transport_ ? transport_->get_trace() : nullptr; }
 
@@ -77,7 +78,7 @@ class ServerConnection : public Peer,
   Result<> process_frame(const Transport::Frame& frame, bool should_shed, TimePoint now);
   Result<> handle_probe(TimePoint now);
 
-  void flush_output();
+  void flush_output() override;
   Result<> send_output(TimePoint now, size_t max_payload_size = Transport::kChunkBytes);
   void exchange_credits(TimePoint now);
   void submit_report(const sched::CreditReport& report) override;
@@ -94,7 +95,6 @@ class ServerConnection : public Peer,
   const std::shared_ptr<Shard> shard_;
   std::shared_ptr<Account> account_;
   Phase phase_ = Phase::kAccepted;
-  bool is_flush_scheduled_ = false;
   bool is_in_turn_ = false;
   std::atomic<bool> has_ended_ = false;
   TimePoint readable_time_ = TimePoint::max();  // Since when the socket has had unread input.

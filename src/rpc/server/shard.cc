@@ -140,19 +140,27 @@ void Shard::add_memory_usage(Account& account, int64_t change_bytes) {
   }
 }
 
-void Shard::update_suspension(const std::shared_ptr<Account>& account, TimePoint now) {
-  const bool was_suspended = account->gate_flow.is_suspended();
-  const bool is_backlogged = account->call_limit.count_free_calls(now) <=
-                             (was_suspended ? account->call_limit.get_max_call_count(now) / 4 : 0);
-  const bool lacks_memory =
-      account->memory_bytes > 0 &&
-      !memory_budget_.can_admit(account->memory_bytes * 3 / 2, pb::CALL_CLASS_USER);
+std::optional<sched::Resource> Shard::find_lacking_resource(const Account& account,
+                                                            TimePoint now) const {
+  if (now < account.cap_end_time) return sched::Resource::kUserCap;
+  const sched::CallLimit& limit = account.call_limit;
+  if (limit.count_free_calls(now) <=
+      (account.lacking_resource ? limit.get_max_call_count(now) / 4 : 0))
+    return sched::Resource::kDisk;
+  if (account.memory_bytes > 0 &&
+      !memory_budget_.can_admit(account.memory_bytes * 3 / 2, pb::CALL_CLASS_USER))
+    return sched::Resource::kMemory;
   // Lease calls need no credit, but the user's own mutations cause them.
-  const bool lacks_cpu =
-      account->flow.get_entry_count() > sched::kLoopBurst / sched::kTurnDuration &&
-      !scheduler_.is_light(account->flow);
-  const bool is_suspended =
-      lacks_cpu || is_backlogged || lacks_memory || now < account->cap_end_time;
+  if (account.flow.get_entry_count() > sched::kLoopBurst / sched::kTurnDuration &&
+      !scheduler_.is_light(account.flow))
+    return sched::Resource::kCpu;
+  return std::nullopt;
+}
+
+void Shard::update_suspension(const std::shared_ptr<Account>& account, TimePoint now) {
+  const bool was_suspended = account->lacking_resource.has_value();
+  account->lacking_resource = find_lacking_resource(*account, now);
+  const bool is_suspended = account->lacking_resource.has_value();
   if (is_suspended == was_suspended) return;
   if (is_suspended) {
     suspended_accounts_.push_back(account);

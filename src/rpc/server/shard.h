@@ -42,8 +42,9 @@ struct ServerContext {
 // One user on one thread. The user's connections keep it alive.
 struct Account {
   sched::FairQueue::Flow flow;
-  sched::FairQueue::Flow gate_flow;
+  sched::CpuGate::UserFlow gate_flow;
   sched::CallLimit call_limit;  // For calls that needed credit, until they are answered or parked.
+  std::optional<sched::Resource> lacking_resource;  // While gate_flow is suspended.
   int64_t memory_bytes = 0;
   TimePoint heavy_end_time;  // See Call::is_user_heavy.
   std::shared_ptr<RateCap> cap;
@@ -60,6 +61,7 @@ struct ShardMetrics {
   std::atomic<uint64_t> received_call_count = 0;
   std::atomic<uint64_t> handshake_count = 0;
   std::array<std::atomic<uint64_t>, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
+  std::array<std::atomic<uint64_t>, sched::kResourceLabels.size()> delay_counts{};
   DurationHistogram user_waits;  // From arrival to reply, of users' calls that were not parked.
   // These are updated at each heartbeat.
   std::atomic<int64_t> memory_bytes = 0;
@@ -118,6 +120,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   bool evict_surplus_connection();
   void evict_largest_connections();
   void apply_cap(Account& account) const;
+  std::optional<sched::Resource> find_lacking_resource(const Account& account, TimePoint now) const;
 
   std::shared_ptr<ServerContext> context_;
   EventLoop loop_;

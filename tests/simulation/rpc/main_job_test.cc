@@ -41,7 +41,7 @@ std::vector<GroupResult> check_light_users(const LinkModel& link,
 
 TEST(MainJobSimulationTest, LightWritesDoNotWaitForAHeavyUsersCpuBacklog) {
   for (const LinkModel& link : {LinkModel{}, {.bytes_per_second = 1250e6}})
-    EXPECT_GT(check_light_users(link, {kHeavyUser}, 1ms, 2ms)[0].calls_per_second, 180'000);
+    EXPECT_GT(check_light_users(link, {kHeavyUser}, 700us, 1200us)[0].calls_per_second, 205'000);
 }
 
 TEST(MainJobSimulationTest, LightWritesCrossAShortQueueOnAGigabitLink) {
@@ -64,10 +64,12 @@ TEST(MainJobSimulationTest, HundredsOfHeavyUsersLeaveSteadyWritersTheirShare) {
   // They need half of a share, which is more than a share of one loop.
   const ClientGroupModel steady_writers{
       .client_count = 20, .calls_per_second = 2000, .request_bytes = 4096, .cpu_time = 50us};
-  const auto results = check_light_users({}, {single_clients, farms, steady_writers}, 2ms, 3ms);
+  const auto results =
+      check_light_users({}, {single_clients, farms, steady_writers}, 700us, 1200us);
   // Equal shares of each loop would give the farms four times as much.
-  EXPECT_LT(results[1].calls_per_second, 1.75 * results[0].calls_per_second);
-  EXPECT_LT(results[2].p99, 10ms);
+  EXPECT_LT(results[1].calls_per_second, 1.15 * results[0].calls_per_second);
+  EXPECT_LT(results[0].calls_per_second, 1.15 * results[1].calls_per_second);
+  EXPECT_LT(results[2].p99, 1500us);
 }
 
 }  // namespace

@@ -72,7 +72,7 @@ struct Loop {
   std::map<PrincipalId, FairQueue::Flow> flows;
   FairQueue::Flow maintenance_flow{sched::kMaintenanceLoopShare};
   FairQueue queue{sched::kLoopBurst.count()};
-  std::map<PrincipalId, FairQueue::Flow> gate_flows;
+  std::map<PrincipalId, sched::CpuGate::UserFlow> gate_flows;
   sched::CpuGate gate;
   bool is_busy = false;
   bool has_credit_timer = false;
@@ -435,7 +435,7 @@ class Simulation {
     if (connection.is_queued() || connection.input.empty()) return;
     Loop& loop = connection.loop;
     connection.credits.set_awaiting_turn(true);
-    if (connection.credits.has_heavy_backlog()) loop.queue.mark_heavy(*connection.flow);
+    if (connection.credits.is_over_cpu_share()) loop.queue.mark_heavy(*connection.flow);
     loop.queue.push(*connection.flow, connection,
                     connection.input.front().arrival_time + sched::kQueueTimeout);
   }
@@ -459,7 +459,7 @@ class Simulation {
       connection.input.pop_front();
     }
     loop.queue.charge(*connection.flow, cost.count());
-    connection.credits.get_ledger().record_cpu_time(cost);
+    connection.credits.record_cpu_time(cost);
     schedule(now_ + cost + std::exchange(loop.added_cost, 0s), [this, &connection, &loop] {
       if (!connection.is_closed) {
         if (connection.input.empty() || connection.credits.get_input_wait() >= sched::kLoopBurst)

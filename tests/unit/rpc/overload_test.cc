@@ -98,6 +98,17 @@ TEST_F(OverloadTest, OnlyAUserWhoLoadsTheServerIsHeavy) {
   EXPECT_EQ(get_value(call_method(*open_channel("2"), kCustom)), "light");
 }
 
+TEST_F(OverloadTest, MetricNamesTheResourceThatDelaysCalls) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    consume_cpu(500us);
+    call.send_reply(Payload());
+  });
+  start_server();
+  count_busy_replies(start_calls(*open_channel(), 250, kCustom));
+  EXPECT_GT(get_metric("cellfs_rpc_delays_total", "cpu"), 0);
+  EXPECT_EQ(get_metric("cellfs_rpc_delays_total", "disk"), 0);
+}
+
 TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
   std::vector<pb::MethodDeclaration> methods;
   for (const auto call_class : {pb::CALL_CLASS_USER, pb::CALL_CLASS_LEASE,

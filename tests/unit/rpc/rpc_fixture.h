@@ -105,11 +105,12 @@ class RpcTest : public ::testing::Test {
     return held_calls_.size();
   }
 
-  double get_metric(std::string_view name, const std::string& reason = "") const {
+  // `label` is the value of the metric's only label.
+  double get_metric(std::string_view name, const std::string& label = "") const {
     pb::ServerStatus status;
     server_->collect_status(status);
     for (const pb::Metric& metric : status.metrics()) {
-      if (metric.name() == name && (reason.empty() || metric.labels().at("reason") == reason)) {
+      if (metric.name() == name && (label.empty() || metric.labels().begin()->second == label)) {
         return metric.value();
       }
     }

@@ -15,9 +15,12 @@ class TurnSchedulerTest : public ::testing::Test {
     explicit Client(TurnSchedulerTest& test) : test(test) {}
     void run_turn(const Turn& turn) override {
       test.turns_.push_back(turn);
+      test.events_ += 't';
+      test.scheduler_.schedule_flush(*this);
       std::this_thread::sleep_for(turn.is_shedding ? test.shedding_duration_ : test.fair_duration_);
       if (test.scheduler_.get_waiting_count() == 0) test.loop_.stop();
     }
+    void flush_output() override { test.events_ += 'f'; }
 
     TurnSchedulerTest& test;
   };
@@ -31,6 +34,7 @@ class TurnSchedulerTest : public ::testing::Test {
   TurnScheduler::Flow flow_;
   TurnScheduler scheduler_{loop_};
   std::vector<Turn> turns_;
+  std::string events_;  // 't' for a turn, and 'f' for a flush.
   Duration fair_duration_{0};
   Duration shedding_duration_{0};
 };
@@ -51,6 +55,14 @@ TEST_F(TurnSchedulerTest, ManyShortSheddingTurnsFollowOneLongFairTurn) {
   for (int count = 0; count < 4; ++count) schedule_turn(Clock::now() - 1s);
   loop_.run();
   EXPECT_EQ(std::ranges::count(turns_, true, &Turn::is_shedding), 4);
+}
+
+TEST_F(TurnSchedulerTest, PendingOutputPrecedesAHeavyTurn) {
+  scheduler_.mark_heavy(flow_);
+  schedule_turn();
+  scheduler_.schedule_flush(clients_.emplace_back(*this));
+  loop_.run();
+  EXPECT_EQ(events_, "ftf");
 }
 
 TEST_F(TurnSchedulerTest, IdleTimeRepaysDebt) {

@@ -9,8 +9,8 @@ class CpuGateTest : public ::testing::Test {
  protected:
   // Always has demand.
   struct User : FairQueue::Entry {
-    FairQueue::Flow flow;
-    int loop_count = 1;
+    CpuGate::UserFlow flow;
+    int loop_count = 1;  // It uses each of them equally.
     Duration admitted_time{0};
   };
 
@@ -27,9 +27,10 @@ class CpuGateTest : public ::testing::Test {
       if (light_wait) gate_.record_light_wait(*light_wait, now_);
       while (const auto admission = gate_.pop_admission(now_)) {
         auto& user = static_cast<User&>(admission->entry);
-        gate_.charge_admission(*admission, kSliceDuration, user.loop_count, now_);
+        gate_.charge_admission(*admission, kSliceDuration, now_);
         admitted_time += kSliceDuration;
         user.admitted_time += kSliceDuration;
+        gate_.record_usage(user.flow, user.loop_count * user.admitted_time);
         add_user(user);
       }
     }
@@ -65,11 +66,21 @@ TEST_F(CpuGateTest, HeavyUserLeavesIdleTimeOnlyWhileLightCallsAreLate) {
   EXPECT_NEAR(run_for(1s), 1, 0.01);
 }
 
-TEST_F(CpuGateTest, UserWhoWaitsOnFourLoopsHasAQuarterOfAShareOnEach) {
+TEST_F(CpuGateTest, UserWhoUsesFourLoopsHasAQuarterOfAShareOnEach) {
   users_[1].loop_count = 4;
   for (User& user : users_) add_user(user);
   run_for(1s);
   EXPECT_NEAR(to_seconds(users_[0].admitted_time) / to_seconds(users_[1].admitted_time), 4, 0.1);
+}
+
+TEST_F(CpuGateTest, SpeculativeCallsUseUpAShareOnlyWhileAnotherUserWaits) {
+  auto& [waiting_user, speculative_user] = users_;
+  gate_.record_usage(speculative_user.flow, kLoopBurst);
+  EXPECT_FALSE(gate_.is_over_share(speculative_user.flow));
+  add_user(waiting_user);
+  EXPECT_TRUE(gate_.is_over_share(speculative_user.flow));
+  run_for(10ms);
+  EXPECT_FALSE(gate_.is_over_share(speculative_user.flow));
 }
 
 }  // namespace

@@ -60,13 +60,16 @@ TEST(CreditLedgerTest, AdmissionStaysWithinTheCallWindow) {
   }
 }
 
-TEST(CreditLedgerTest, CallThatLacksOnlyBytesNeedsNoAdmission) {
+TEST(CreditLedgerTest, AwaitsAGrantOnlyForAdmittedCallsAndLargeReplies) {
   CreditLedger ledger;
-  const Credits allowance{2, 0};
-  ledger.record_demand({1, 8 * kKiB});
-  ledger.admit_speculative_calls(allowance);
-  EXPECT_FALSE(ledger.needs_admission(allowance));
-  EXPECT_EQ(ledger.take_report()->demand, Credits(1, 8 * kKiB));
+  ledger.record_demand({1, 0});
+  EXPECT_FALSE(ledger.awaits_grant());
+  ledger.admit_calls();
+  EXPECT_TRUE(ledger.awaits_grant());
+  ledger.apply_grant({.input = {1, 0}});
+  EXPECT_FALSE(ledger.awaits_grant());
+  ledger.record_reply(8 * kKiB);
+  EXPECT_TRUE(ledger.awaits_grant());
 }
 
 TEST(CreditLedgerTest, ProbesWaitForItsDepartureIsNoLinkDelay) {
