@@ -149,9 +149,8 @@ class VolumeManager {
   Context context_;
   EntryCache entry_cache_;
   LocationLink link_;
-  LoadReporter load_reporter_{
-      context_, link_, [this](pb::ReportLoad::Request& report) { controllers_.add_fills(report); }};
   ControllerHost controllers_;
+  LoadReporter load_reporter_{context_, link_, controllers_};
   Signal started_;
   std::mutex status_mutex_;
   pb::ServerStatus status_;

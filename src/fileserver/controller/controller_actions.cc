@@ -22,16 +22,24 @@ FillLength estimate_fill_length(const LocalVolume& local) {
   return is_catch_up || byte_count <= kMaxShortFillBytes ? FillLength::kShort : FillLength::kLong;
 }
 
-void log_failure(const LocalVolume& local, const Action& action, const Error& error) {
-  if (action.lane == Lane::kTransfer) {
-    if (error.code != ErrorCode::kBusy && error.code != ErrorCode::kCancelled)
-      log_warning("cannot fill the standby of volume {}: {}", local.get_name(), error.message);
-  } else if (action.kind == ActionKind::kRunStep) {
-    if (action.retry_count <= kMaxLoggedRetryCount)
-      log_warning("volume {}: {}", local.get_name(), error.message);
-  } else if (action.retry_count == 0 && !is_transient(error)) {
-    log_warning("standby of volume {}: {}", local.get_name(), error.message);
+// Empty if the end of `action` is not worth a record.
+std::string describe_outcome(const LocalVolume& local, const Action& action,
+                             const Result<PeerReply>& result) {
+  if (result) {
+    if (action.kind != ActionKind::kActivate) return {};
+    return fmt::format("volume {} has failed over to this server", local.get_name());
   }
+  const Error& error = result.error();
+  if (action.lane == Lane::kTransfer) {
+    if (error.code == ErrorCode::kBusy || error.code == ErrorCode::kCancelled) return {};
+    return fmt::format("cannot fill the standby of volume {}: {}", local.get_name(), error.message);
+  }
+  if (action.kind == ActionKind::kRunStep) {
+    if (action.retry_count > kMaxLoggedRetryCount) return {};
+    return fmt::format("volume {}: {}", local.get_name(), error.message);
+  }
+  if (action.retry_count > 0 || is_transient(error)) return {};
+  return fmt::format("standby of volume {}: {}", local.get_name(), error.message);
 }
 
 Task<> confirm_entries(LocationLink& location) {
@@ -99,7 +107,11 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
       return context_.files.end_inherited_leases(local.id);
     default:
       spawn_task(run_action(volume, action), [this, &volume, action](Result<PeerReply> result) {
-        if (!result) log_failure(volume.local, action, result.error());
+        if (std::string text = describe_outcome(volume.local, action, result); !text.empty()) {
+          const int code = result ? 0 : std::to_underlying(result.error().code);
+          log_.add_record(result ? LogLevel::kInfo : LogLevel::kWarning,
+                          {std::to_underlying(action.kind), code}, std::move(text));
+        }
         deliver_event(volume, ActionEnded{*action.lane, std::move(result)});
       });
   }
@@ -149,7 +161,6 @@ Task<Result<>> ControllerHost::run_local_action(ControlledVolume& volume, const 
       co_return co_await propose_change(local, action.proposal);
     case ActionKind::kActivate:
       CO_TRY(co_await copies_.activate_copy(local, action.is_current, action.inherits_leases));
-      log_info("volume {} has failed over to this server", local.get_name());
       ++failover_count_;
       co_return {};
     case ActionKind::kDropStandby:
@@ -166,7 +177,8 @@ Task<Result<>> ControllerHost::propose_change(LocalVolume& local, pb::StandbyPro
   // Only a commit shows that the disk still works.
   if (proposal.change() == pb::STANDBY_CHANGE_DROP_FORMER)
     CO_TRY(co_await context_.volumes.commit_state(local, local.read_write, [](pb::CopyState&) {}));
-  co_return co_await proposals_.propose_change(std::move(proposal));
+  co_return co_await proposals_.propose_change(std::move(proposal),
+                                               local.read_write_load.get_load(Clock::now()));
 }
 
 Task<Result<PeerReply>> ControllerHost::run_fill(ControlledVolume& volume, const Action& action) {

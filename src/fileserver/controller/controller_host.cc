@@ -93,6 +93,7 @@ void ControllerHost::deliver_event(ControlledVolume& volume, Event event) {
 
 void ControllerHost::advance_time(TimePoint now) {
   if (now - std::exchange(last_time_, now) > kMinStallDuration) resume_time_ = now;
+  log_.advance_time(now);
   for (const auto& link : links_.list_links()) link->check_lease(now);
   if (now >= resume_time_ + kStandbyLeaseDuration && grantors_.poll_primaries(now)) {
     for (auto& [id, volume] : volumes_) {

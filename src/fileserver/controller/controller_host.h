@@ -15,6 +15,7 @@
 #include "fileserver/controller/fill_queue.h"
 #include "fileserver/controller/job_runner.h"
 #include "fileserver/controller/proposal_queue.h"
+#include "fileserver/controller/summarized_log.h"
 #include "fileserver/controller/volume_controller.h"
 #include "fileserver/standby/link_pool.h"
 #include "fileserver/standby/standby_control.h"
@@ -36,6 +37,9 @@ class ControllerHost final : public StandbyControl {
   Task<> prepare_stop();
   void collect_status(pb::ServerStatus& status) const;
   void add_fills(pb::ReportLoad::Request& report) const;
+  // Tells the standby of the calls that the volume has served, so that it knows how urgent a
+  // takeover is.
+  void share_cost(VolumeId id, uint64_t cost);
 
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
@@ -130,6 +134,8 @@ class ControllerHost final : public StandbyControl {
   LeaseGrantors grantors_{context_};
   StandbyCopies copies_{context_, grantors_};
   FillQueue fill_queue_{[this](VolumeId id) { schedule_volume(id); }};
+
+  SummarizedLog log_;
 
   std::map<VolumeId, ControlledVolume> volumes_;
   std::deque<ControlledVolume*> scheduled_volumes_;

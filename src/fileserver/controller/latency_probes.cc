@@ -27,7 +27,8 @@ Result<Duration> time_durable_write(const Path& directory) {
 
 // Those that follow this server in the order of names.
 std::vector<std::string> choose_probed_peers(const Context& context) {
-  std::vector<std::string> servers = context.peers.list_file_servers();
+  const std::set<std::string>& names = context.peers.get_file_servers();
+  std::vector<std::string> servers(names.begin(), names.end());
   std::erase(servers, context.self.name);
   std::ranges::rotate(servers, std::ranges::upper_bound(servers, context.self.name));
   servers.resize(std::min(servers.size(), kProbedPeerCount));

@@ -67,7 +67,10 @@ void LoadReporter::update_loads(Duration interval) {
     const Result<LocalVolume*> local = context_.volumes.find_volume(std::to_underlying(key.volume));
     if (!local) continue;
     (key.is_release ? (*local)->release_call_cost : (*local)->read_write_call_cost) += cost;
-    if (!key.is_release) (*local)->read_write_load.add_cost(cost, now);
+    if (!key.is_release) {
+      (*local)->read_write_load.add_cost(cost, now);
+      controllers_.share_cost(key.volume, cost);
+    }
     const auto load = static_cast<uint64_t>(cost / to_seconds(interval));
     loads_.push_back({*local, key.is_release, load});
     total_load_ += load;
@@ -102,7 +105,7 @@ pb::ReportLoad::Request LoadReporter::make_report(bool is_saturated) const {
     described.set_is_failed(!partition->check_usable() || is_partition_stuck(partition));
   }
   probes_.add_peers(report);
-  complete_report_(report);
+  controllers_.add_fills(report);
   return report;
 }
 

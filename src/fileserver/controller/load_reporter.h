@@ -1,9 +1,8 @@
 #pragma once
 
-#include <functional>
-#include <utility>
 #include <vector>
 
+#include "fileserver/controller/controller_host.h"
 #include "fileserver/controller/latency_probes.h"
 #include "fileserver/controller/location_link.h"
 #include "proto/placement.pb.h"
@@ -14,10 +13,8 @@ namespace cellfs::fileserver {
 // volumes. The planner also learns the state of its disks. Used only on the manager's loop.
 class LoadReporter {
  public:
-  using ReportHook = std::function<void(pb::ReportLoad::Request&)>;
-
-  LoadReporter(Context& context, const LocationLink& link, ReportHook complete_report)
-      : context_(context), link_(link), complete_report_(std::move(complete_report)) {}
+  LoadReporter(Context& context, const LocationLink& link, ControllerHost& controllers)
+      : context_(context), link_(link), controllers_(controllers) {}
 
   // `server` serves the file calls, and has started. Never returns.
   Task<> send_reports(const rpc::Server& server);
@@ -36,7 +33,7 @@ class LoadReporter {
 
   Context& context_;
   const LocationLink& link_;
-  const ReportHook complete_report_;
+  ControllerHost& controllers_;
   LatencyProbes probes_{context_};
   uint64_t total_load_ = 0;
   std::vector<VolumeLoad> loads_;  // Of the last interval, in descending order.

@@ -376,9 +376,7 @@ void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
   if (server.kind() == pb::SERVER_KIND_FILE) {
     context_.peers.set_stopping(server.name(), server.is_stopping());
-    context_.peers.set_zone(server.name(), server.zone(),
-                            !server.is_draining() &&
-                                !std::ranges::all_of(server.stores(), &pb::StoreEntry::is_retired));
+    context_.peers.add_file_server(server.name());
   }
   if (server.name() == node_.name) context_.volumes.set_own_registration(server);
   for (const pb::StoreEntry& store : server.stores()) {

@@ -64,6 +64,10 @@ ReplyTask<pb::RenewStandbyLease> LeaseGrantors::renew_lease(
   reply.set_link_id(request.link_id());
   reply.set_last_attachment_id(last_attachment_id_);
   peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
+  for (const auto& [id, cost] : request.costs_by_volume()) {
+    if (const auto local = context_.volumes.find_volume(id))
+      (*local)->read_write_load.add_cost(cost, now);
+  }
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {
     const Duration wait = partition->get_storage().get_write_wait();
     if (wait >= kMinReportedStallDuration && !partition->is_retired())

@@ -10,6 +10,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kRenewalInterval = 100ms;
+constexpr int kMaxCostCount = 256;  // Keeps a renewal small.
 
 }  // namespace
 
@@ -26,6 +27,10 @@ Task<> StandbyLink::renew_lease() {
   pb::RenewStandbyLease::Request request;
   request.set_link_id(id_);
   request.set_last_fencing_number(context_.claims.get_last_fencing_number());
+  while (!unsent_costs_.empty() && request.costs_by_volume_size() < kMaxCostCount) {
+    const auto cost = unsent_costs_.extract(unsent_costs_.begin());
+    (*request.mutable_costs_by_volume())[std::to_underlying(cost.key())] = cost.mapped();
+  }
   const TimePoint expiry = compute_lease_expiry(Clock::now());
   const auto reply = co_await (*channel)->call<pb::RenewStandbyLease>(request, expiry);
   is_revoked_ = !reply && reply.error().code == ErrorCode::kFenced;

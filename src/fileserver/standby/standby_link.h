@@ -57,6 +57,8 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
   uint64_t allocate_attachment_id();
   // Reports the volume to the observer when the link next gets a lease.
   void await_lease(VolumeId id) { awaiting_ids_.insert(id); }
+  // Sends it with a later renewal.
+  void add_cost(VolumeId id, uint64_t cost) { unsent_costs_[id] += cost; }
 
   Result<> add_volume(const std::shared_ptr<MirroredVolume>& mirrored);  // Needs the lease.
   void remove_volume(const std::shared_ptr<MirroredVolume>& mirrored);
@@ -80,6 +82,7 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
   TimePoint renewal_deadline_ = TimePoint::max();  // The maximum while the callbacks are withdrawn.
   bool is_revoked_ = false;
   std::set<VolumeId> awaiting_ids_;
+  std::map<VolumeId, uint64_t> unsent_costs_;
   std::set<MirroredPtr> volumes_;
   std::map<uint64_t, uint32_t> stall_ms_by_store_;
 };

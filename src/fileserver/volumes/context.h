@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ranges>
-
 #include "fileserver/calls/file_service.h"
 #include "fileserver/volumes/local_volumes.h"
 #include "fileserver/volumes/workers.h"
@@ -24,26 +22,8 @@ class Peers {
     addresses_[server] = address;
   }
 
-  // For each file server, including this one.
-  void set_zone(const std::string& server, std::string zone, bool accepts_copies) {
-    zones_[server] = {std::move(zone), accepts_copies};
-  }
-  std::vector<std::string> list_file_servers() const {  // In the order of their names.
-    const auto names = std::views::keys(zones_);
-    return {names.begin(), names.end()};
-  }
-  // Those that should not hold its standbys: none unless a server of another zone accepts copies.
-  std::set<std::string> list_servers_in_zone_of(const std::string& server) const {
-    std::set<std::string> servers;
-    const auto own = zones_.find(server);
-    if (own == zones_.end()) return servers;
-    bool has_other_zone = false;
-    for (const auto& [name, zone] : zones_) {
-      if (zone.name == own->second.name) servers.insert(name);
-      has_other_zone |= zone.name != own->second.name && zone.accepts_copies;
-    }
-    return has_other_zone ? servers : std::set<std::string>();
-  }
+  void add_file_server(const std::string& server) { file_servers_.insert(server); }
+  const std::set<std::string>& get_file_servers() const { return file_servers_; }  // With this one.
 
   void mark_retired(uint64_t store_id) { retired_store_ids_.insert(store_id); }
   bool is_retired(uint64_t store_id) const { return retired_store_ids_.contains(store_id); }
@@ -78,15 +58,10 @@ class Peers {
   }
 
  private:
-  struct Zone {
-    std::string name;
-    bool accepts_copies = false;
-  };
-
   EventLoop& loop_;
   rpc::Credentials credentials_;
   std::map<std::string, std::string> addresses_;
-  std::map<std::string, Zone> zones_;  // By server.
+  std::set<std::string> file_servers_;
   std::set<uint64_t> retired_store_ids_;
   std::set<std::string> stopping_servers_;
   std::map<std::tuple<std::string, std::string, PeerTraffic>, rpc::Channel> channels_;

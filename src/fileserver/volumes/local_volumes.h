@@ -82,7 +82,7 @@ struct LocalVolume {
   TimePoint catch_up_failure_time{};
   uint64_t read_write_call_cost = 0;  // Sums of the LoadMeter's costs.
   uint64_t release_call_cost = 0;
-  RecentLoad read_write_load;
+  RecentLoad read_write_load;  // For a standby, the primary's.
   size_t write_block_count = 0;
   // It had a standby before this process started, which a rolled-back disk may not know to be in
   // sync or promoted.
