@@ -22,6 +22,11 @@ class PlannerTest : public testing::Test {
   size_t count_unprotected() const {
     return cell_.count_volumes([](const auto& entry) { return !entry.standby().is_in_sync(); });
   }
+  void fill_disk(size_t index, uint64_t percent) {
+    SimulatedCell::Server& server = cell_.get_server(index);
+    server.foreign_bytes = SimulatedCell::Options().capacity_bytes / 100 * percent -
+                           cell_.compute_used_bytes(server);
+  }
   void expect_no_further_steps() {
     const size_t step_count = cell_.get_step_count();
     cell_.run_for(5min);
@@ -136,14 +141,35 @@ TEST_F(PlannerTest, StandbyThatItsPrimaryCannotReachIsReplaced) {
   cell_.get_server(0).unreachable_peers = {"b1", "b3", "b5", "b7"};
   cell_.run_for(5min);
   EXPECT_EQ(count_unprotected(), 0);
+  expect_no_further_steps();
   cell_.get_server(0).unreachable_peers.clear();
   EXPECT_TRUE(cell_.run_until_protected(15min));
 }
 
-TEST_F(PlannerTest, StandbysLeaveAFullDiskUntilItHasRoom) {
-  SimulatedCell::Server& server = cell_.get_server(0);
-  server.foreign_bytes = 184 * SimulatedCell::kVolumeBytes - cell_.compute_used_bytes(server);
+TEST_F(PlannerTest, MoveOfAStandbyChoosesAgainWhenItsTargetFails) {
+  cell_.set_draining(0, true);
+  cell_.run_for(SimulatedCell::kTick);
+  cell_.stop_server(2);
+  cell_.run_for(3min);
+  EXPECT_EQ(cell_.count_standbys(0), 0);
+}
+
+TEST_F(PlannerTest, RebuildAvoidsFullDisks) {
+  const size_t standby_count = cell_.count_standbys(2);
+  fill_disk(2, 99);
+  cell_.kill_server(0);
+  cell_.run_for(13s);
+  EXPECT_EQ(count_copies(0), 0);
+  EXPECT_LE(cell_.count_standbys(2), standby_count);
+}
+
+TEST_F(PlannerTest, StandbysLeaveAFullDiskOnlyForOneWithRoom) {
+  for (const size_t index : {2, 4, 6}) fill_disk(index, 85);
+  fill_disk(0, 92);
+  expect_no_further_steps();
+  cell_.get_server(2).foreign_bytes = 0;
   cell_.run_for(5min);
+  const SimulatedCell::Server& server = cell_.get_server(0);
   EXPECT_LT(cell_.compute_used_bytes(server), 180 * SimulatedCell::kVolumeBytes);
   EXPECT_GT(cell_.count_standbys(0), 0);
   expect_no_further_steps();
