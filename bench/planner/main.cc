@@ -46,14 +46,16 @@ class Benchmark {
       return health_.observe_cell({database_, loads_, is_server_silent, now_ += 1s});
     };
     for (Duration time{}; time <= kLossTimeout; time += 1s) observe_cell();
-    for (const auto& [id, entry] : database_.volumes.get_entries()) fail_over(entry, is_server_silent);
+    for (const auto& [id, entry] : database_.volumes.get_entries())
+      fail_over(entry, is_server_silent);
     std::vector<Duration> plan_times;
     Duration max_commit_time{};
     size_t step_count = 0;
     for (bool has_steps = true; has_steps;) {
       const TimePoint start_time = Clock::now();
       const CellView cell = observe_cell();
-      const Plan plan = plan_steps(database_, cell, deviations_.list_deviations(database_, cell), {}, now_);
+      const Plan plan =
+          plan_steps(database_, cell, deviations_.list_deviations(database_, cell), {}, now_);
       const TimePoint plan_time = Clock::now();
       pb::ApplyPlan::Request request;
       request.mutable_steps()->Assign(plan.steps.begin(), plan.steps.end());

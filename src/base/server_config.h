@@ -22,7 +22,7 @@ struct FileServerConfig {
 struct LocationServerConfig {
   Path data_directory;
   size_t thread_count = 1;
-  std::string root_server;  // Gets the root volume of a new cell.
+  std::string root_server;         // Gets the root volume of a new cell.
   bool protects_new_cell = false;  // A new cell starts with the protection policy on.
   Path signing_key_file;
   Path keytab_file;                 // Empty: no Kerberos login.

@@ -105,12 +105,12 @@ class PlacementCommand : public ToolCommand {
   void record_move(const PlannedMove& move, const Result<>& result) {
     has_failures_ |= !result;
     if (!result) return outcome_.add_failure(add_context(result.error(), move.volume.name).error());
-    rows_.push_back(
-        {{"volume", move.volume.name},
-         {"source", move.source},
-         {"target", move.target},
-         {"partition",
-          move.target_store_id != 0 ? Json(fmt::format("{:016x}", move.target_store_id)) : Json()}});
+    rows_.push_back({{"volume", move.volume.name},
+                     {"source", move.source},
+                     {"target", move.target},
+                     {"partition", move.target_store_id != 0
+                                       ? Json(fmt::format("{:016x}", move.target_store_id))
+                                       : Json()}});
     outcome_.add_success(rows_.back());
   }
 
@@ -356,9 +356,9 @@ class DrainServer : public PlacementCommand {
   }
 
   Task<Result<std::string>> find_new_standby(Tool& tool, uint64_t volume_id) const {
-    CO_TRY_ASSIGN(const auto lookup,
-                  co_await tool.get_location().lookup_volume(
-                      VolumeId{volume_id}, client::Consistency::kLinearizable, tool.get_deadline()));
+    CO_TRY_ASSIGN(const auto lookup, co_await tool.get_location().lookup_volume(
+                                         VolumeId{volume_id}, client::Consistency::kLinearizable,
+                                         tool.get_deadline()));
     if (!has_standby_copy(lookup.volume())) co_return lookup.volume().standby().server();
     co_return make_error(ErrorCode::kNoSpace,
                          "its standby stays, because {} does not answer or no other running file "

@@ -109,7 +109,7 @@ std::vector<std::string> list_restart_order(const CellSurvey& survey) {
   }
   std::ranges::sort(names, {}, [&](const std::string& name) {
     return std::tuple(std::ranges::count(survey.location_members, name) == 0,
-                     survey.nodes.at(name).status.is_sync_site(), name);
+                      survey.nodes.at(name).status.is_sync_site(), name);
   });
   return names;
 }

@@ -139,7 +139,7 @@ Json describe_problems(const CellSurvey& survey) {
   if (!survey.majority) {
     find_or_add("the location database accepts no changes: " + survey.majority.error().message,
                 "start or reconnect a majority of the location servers; if their machine room is "
- "gone for good, run `cellfs zone retire ZONE`");
+                "gone for good, run `cellfs zone retire ZONE`");
   } else if (survey.lacks_root_volume) {
     find_or_add("there is no root volume",
                 "start a new cell's first file server, or run `cellfs volume create root.cell`");

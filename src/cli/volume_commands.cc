@@ -213,9 +213,8 @@ class RemoveStandby : public VolumeCommand {
 // writes. See journal/standby.md.
 class SetStandbyDefault : public CellCommand {
   void add_arguments(Arguments& arguments) override {
-    arguments.add_optional(
-        "STATE", state_,
-        "on or off; default: show it. A standby doubles the storage");
+    arguments.add_optional("STATE", state_,
+                           "on or off; default: show it. A standby doubles the storage");
   }
 
   Task<Result<>> run(Context& context) override {

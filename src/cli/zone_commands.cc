@@ -172,7 +172,8 @@ class RetireZone : public CellCommand {
           return entry.server() == node.name() && entry.standby().is_in_sync();
         });
       }
-      CO_TRY_ASSIGN(const auto survey, co_await survey_cell(context, Clock::now() + kSurveyTimeout));
+      CO_TRY_ASSIGN(const auto survey,
+                    co_await survey_cell(context, Clock::now() + kSurveyTimeout));
       for (const auto& [name, node] : survey.nodes)
         count += count_volumes(node.status, "awaiting_failover");
       if (count == 0) co_return {};

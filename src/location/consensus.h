@@ -55,7 +55,7 @@ class Consensus {
 
   // Reports that the snapshot at `base` is durable and applied.
   void record_snapshot(pb::LogBase base);
-  void vouch_for_disk(pb::Command command);        // See raft::Node.
+  void vouch_for_disk(pb::Command command);  // See raft::Node.
   void abandon_members(std::set<std::string> lost_members, std::vector<pb::Command> commands);
   void set_known_commit(raft::Position position);  // Likewise.
 

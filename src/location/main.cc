@@ -90,11 +90,11 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
         {settings.max_temporary_replica_count, settings.temporary_replica_idle_timeout}));
   });
   exit_on_error(server.start());
-  const auto control_server = rpc::start_control_server(
-      config, server, [&](pb::ServerStatus& status) {
- member_service.collect_status(status);
- planner_service.collect_status(status);
- });
+  const auto control_server =
+      rpc::start_control_server(config, server, [&](pb::ServerStatus& status) {
+        member_service.collect_status(status);
+        planner_service.collect_status(status);
+      });
   if (!control_server) exit_process(std::unexpected(control_server.error()));
   wait_for_stop_signal();
   exit_process({});

@@ -20,7 +20,7 @@ struct MovableVolume {
 
 // A partition, or all of a server's if `store_id` is 0.
 struct StorageUnit {
-  std::string name;  // The server's.
+  std::string name;              // The server's.
   uint64_t capacity_bytes = 0;   // Above 0.
   uint64_t available_bytes = 0;  // On its disks, which also hold snapshots and standbys.
   uint64_t used_bytes = 0;       // By volumes and read-only copies.
@@ -37,9 +37,9 @@ struct PlannedMove {
   uint64_t target_store_id = 0;
 };
 
-// Brings each partition's used fraction within `tolerance` of the mean, as far as the volumes' sizes
-// allow, and takes what fits elsewhere off one that is still nearly full. `tolerance` is relative to
-// the mean. A volume moves at most once, and large ones first.
+// Brings each partition's used fraction within `tolerance` of the mean, as far as the volumes'
+// sizes allow, and takes what fits elsewhere off one that is still nearly full. `tolerance` is
+// relative to the mean. A volume moves at most once, and large ones first.
 std::vector<PlannedMove> plan_balance(std::vector<StorageUnit> partitions, double tolerance);
 
 // One unit for each server. Those of one server must be adjacent.

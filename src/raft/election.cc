@@ -81,10 +81,12 @@ void Node::abandon_members(std::set<std::string> lost_members, std::vector<std::
 // With fewer, a survivor could have applied an entry that the new leader lacks.
 bool Node::has_votes_of_survivors(const std::set<std::string>& names, TimePoint now) const {
   return abandonment_ && now < abandonment_->expiry &&
-         std::ranges::all_of(log_.get_configuration().members(), [&](const pb::RaftMember& member) {
-           return !member.is_voter() || names.contains(member.name()) ||
-                  abandonment_->lost_members.contains(member.name());
-         });
+         std::ranges::all_of(
+             log_.get_configuration().members(),
+             [&](const pb::RaftMember& member) {
+               return !member.is_voter() || names.contains(member.name()) ||
+                      abandonment_->lost_members.contains(member.name());
+             });
 }
 
 void Node::count_vote(const std::string& name, bool is_pre_vote, TimePoint now) {

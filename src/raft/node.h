@@ -63,8 +63,8 @@ class Node {
   // commits before `command`, or that of another vouch. It may commit more than once.
   void vouch_for_disk(std::string command = {});
   // For a short time, the votes of all other members elect the node without a majority. It then
-  // removes `lost_members`, and commits `commands` first. Committed entries can be lost, and the lost
-  // members must never run again. Does nothing while the node knows a leader.
+  // removes `lost_members`, and commits `commands` first. Committed entries can be lost, and the
+  // lost members must never run again. Does nothing while the node knows a leader.
   void abandon_members(std::set<std::string> lost_members, std::vector<std::string> commands,
                        TimePoint now);
   // A client has seen the entry at `position` committed. A recovering node does not trust unproven

@@ -30,7 +30,8 @@ def stop_zone(cell, nodes):
         cell.kill_node(node)
 
 
-@pytest.mark.parametrize("member_zones", [["north"] * 3 + ["south"] * 2, ["north", "south", "west"]],
+@pytest.mark.parametrize("member_zones",
+                         [["north"] * 3 + ["south"] * 2, ["north", "south", "west"]],
                          ids=["majority", "minority"])
 def test_cell_is_healthy_after_one_command(start_cell, member_zones):
     cell, nodes = start_cell_in_zones(start_cell, member_zones)

@@ -45,8 +45,9 @@ bool is_slow_server(const pb::ServerEntry& server) {
   const auto is_preferred = [](const pb::StoreEntry& store) {
     return !store.is_slow() && !store.is_retired() && store.used_bytes() < store.capacity_bytes();
   };
-  return server.has_slow_link() || (std::ranges::any_of(server.stores(), &pb::StoreEntry::is_slow) &&
-                                    std::ranges::none_of(server.stores(), is_preferred));
+  return server.has_slow_link() ||
+         (std::ranges::any_of(server.stores(), &pb::StoreEntry::is_slow) &&
+          std::ranges::none_of(server.stores(), is_preferred));
 }
 
 std::optional<Score> score_server(const Transaction& transaction, const pb::VolumeEntry& entry,

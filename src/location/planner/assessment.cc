@@ -59,9 +59,8 @@ Assessment assess_volume(const CellView& cell, const pb::VolumeEntry& entry) {
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary()) continue;
     assessment.has_silent_replica |= !cell.get_server(replica.server()).is_running();
-    assessment.has_replica_replacement |=
-        find_element(entry.replicas(), replica.replaced_server(), &pb::ReplicaEntry::server) !=
-        nullptr;
+    assessment.has_replica_replacement |= find_element(entry.replicas(), replica.replaced_server(),
+                                                       &pb::ReplicaEntry::server) != nullptr;
   }
   return assessment;
 }

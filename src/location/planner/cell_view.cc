@@ -48,11 +48,11 @@ uint64_t CellView::compute_fingerprint() const {
   size_t hash = enforces_standbys_ ? 1 : 0;
   for (const ServerView& server : servers_) {
     boost::hash_combine(hash, std::tuple(server.name, server.zone, server.is_running(),
-                                         server.state == ServerState::kStopping,
-                                         server.is_draining, server.has_slow_link));
+                                         server.state == ServerState::kStopping, server.is_draining,
+                                         server.has_slow_link));
     for (const PartitionView& partition : server.partitions) {
-        boost::hash_combine(hash,
-                            std::tuple(partition.store_id, partition.is_slow, partition.is_full));
+      boost::hash_combine(hash,
+                          std::tuple(partition.store_id, partition.is_slow, partition.is_full));
     }
   }
   return hash;

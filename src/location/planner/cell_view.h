@@ -51,7 +51,7 @@ struct ServerView {
   bool has_slow_link = false;
   // Its peers have had time to retry since its last outage, so their failures are its own fault.
   bool has_settled = false;
-  std::vector<PartitionView> partitions;  // The working ones.
+  std::vector<PartitionView> partitions;            // The working ones.
   const pb::ReportLoad::Request* report = nullptr;  // A recent one. Valid until the next arrives.
 };
 

@@ -65,8 +65,8 @@ CellView HealthTracker::observe_cell(const Observation& observation) {
   std::erase_if(records_, [&](const auto& item) { return !database.servers.contains(item.first); });
   std::vector<ServerView> servers;
   for (const auto& [name, entry] : database.servers) {
-    const bool is_retired = !entry.stores().empty() &&
-                            std::ranges::all_of(entry.stores(), &pb::StoreEntry::is_retired);
+    const bool is_retired =
+        !entry.stores().empty() && std::ranges::all_of(entry.stores(), &pb::StoreEntry::is_retired);
     if (entry.kind() == pb::SERVER_KIND_FILE && !is_retired)
       servers.push_back(observe_server(observation, entry));
   }

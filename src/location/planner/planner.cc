@@ -42,7 +42,8 @@ class Round {
     for (const AssessedVolume& volume : volumes) count_work_in_progress(volume);
     std::vector<bool> has_step(volumes.size());
     const auto plan_each = [&]<void (Round::*kPlanStep)(const AssessedVolume&)> {
-      for (size_t index = 0; index < volumes.size() && plan_.steps.size() < kMaxStepCount; ++index) {
+      for (size_t index = 0; index < volumes.size() && plan_.steps.size() < kMaxStepCount;
+           ++index) {
         if (has_step[index]) continue;
         const size_t step_count = plan_.steps.size();
         (this->*kPlanStep)(volumes[index]);
@@ -194,10 +195,10 @@ class Round {
     if (assessment.has_full_standby) ++work_[volume.standby_index].relief_count;
     const bool can_fill_first =
         cell_.get_server(volume.primary_index).fills_next_standby() && target->fills_next_standby();
-    add_step(volume,
-             can_fill_first ? pb::PLAN_STEP_KIND_SET_NEXT_STANDBY
-                            : pb::PLAN_STEP_KIND_ASSIGN_STANDBY,
-             target->name);
+    add_step(
+        volume,
+        can_fill_first ? pb::PLAN_STEP_KIND_SET_NEXT_STANDBY : pb::PLAN_STEP_KIND_ASSIGN_STANDBY,
+        target->name);
   }
 
   void review_next_standby(const AssessedVolume& volume) {
@@ -259,8 +260,9 @@ class Round {
 
 }  // namespace
 
-Plan plan_steps(const Database& database, const CellView& cell, const std::vector<AssessedVolume>& volumes,
-                const AttemptHistory& history, TimePoint now) {
+Plan plan_steps(const Database& database, const CellView& cell,
+                const std::vector<AssessedVolume>& volumes, const AttemptHistory& history,
+                TimePoint now) {
   return Round(database, cell, history, now).plan_steps(volumes);
 }
 

@@ -1,7 +1,8 @@
 // Plans the steps that restore the protection policy. See journal/planner.md.
 //
-// It automates only what loses nothing: handovers to a standby that is in sync, new standbys and new
-// read-only copies. Everything in progress is in the volumes' entries, so any sync site can continue.
+// It automates only what loses nothing: handovers to a standby that is in sync, new standbys and
+// new read-only copies. Everything in progress is in the volumes' entries, so any sync site can
+// continue.
 #pragma once
 
 #include <string>
@@ -25,8 +26,9 @@ struct Plan {
 };
 
 // `volumes` are all that deviate from the policy.
-Plan plan_steps(const Database& database, const CellView& cell, const std::vector<AssessedVolume>& volumes,
-                const AttemptHistory& history, TimePoint now);
+Plan plan_steps(const Database& database, const CellView& cell,
+                const std::vector<AssessedVolume>& volumes, const AttemptHistory& history,
+                TimePoint now);
 // Call it for every plan that may have been committed.
 void record_plan(const Plan& plan, AttemptHistory& history, TimePoint now);
 

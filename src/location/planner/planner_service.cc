@@ -28,7 +28,8 @@ Task<Reply<pb::GetProtectionStatus>> PlannerService::get_protection_status(TimeP
   const CellView cell = observe_cell();
   pb::GetProtectionStatus::Reply reply;
   const Database& database = replica_.get_database();
-  *reply.mutable_status() = summarize_protection(database, deviations_.list_deviations(database, cell));
+  *reply.mutable_status() =
+      summarize_protection(database, deviations_.list_deviations(database, cell));
   co_return reply;
 }
 

@@ -90,7 +90,9 @@ const ServerView* TargetChooser::choose_server(uint64_t volume_id,
   return server;
 }
 
-const ServerView* TargetChooser::choose_standby_server(uint64_t volume_id, const ServerView& primary, const ServerView& standby,
+const ServerView* TargetChooser::choose_standby_server(uint64_t volume_id,
+                                                       const ServerView& primary,
+                                                       const ServerView& standby,
                                                        const CopyRequirements& requirements) {
   using Rank = std::tuple<size_t, bool, bool>;
   return choose_server(volume_id, requirements, [&](const ServerView& server) {

@@ -25,7 +25,8 @@ class TargetChooser {
   void add_incoming_copy(const ServerView& server, uint64_t byte_count);
 
   // These count the copy. Null if no server can take it.
-  const ServerView* choose_standby_server(uint64_t volume_id, const ServerView& primary, const ServerView& standby,
+  const ServerView* choose_standby_server(uint64_t volume_id, const ServerView& primary,
+                                          const ServerView& standby,
                                           const CopyRequirements& requirements);
   const ServerView* choose_replica_server(const pb::VolumeEntry& entry);
 

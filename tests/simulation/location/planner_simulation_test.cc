@@ -24,8 +24,8 @@ class PlannerTest : public testing::Test {
   }
   void fill_disk(size_t index, uint64_t percent) {
     SimulatedCell::Server& server = cell_.get_server(index);
-    server.foreign_bytes = SimulatedCell::Options().capacity_bytes / 100 * percent -
-                           cell_.compute_used_bytes(server);
+    server.foreign_bytes =
+        SimulatedCell::Options().capacity_bytes / 100 * percent - cell_.compute_used_bytes(server);
   }
   void expect_no_further_steps() {
     const size_t step_count = cell_.get_step_count();
@@ -37,7 +37,8 @@ class PlannerTest : public testing::Test {
 };
 
 TEST_F(PlannerTest, SurvivorsShareTheRebuildOfALostServerInOneCommit) {
-  std::map<size_t, size_t> counts = {{2, count_copies(2)}, {4, count_copies(4)}, {6, count_copies(6)}};
+  std::map<size_t, size_t> counts = {
+      {2, count_copies(2)}, {4, count_copies(4)}, {6, count_copies(6)}};
   const size_t commit_count = cell_.get_commit_count();
   cell_.kill_server(0);
   cell_.run_for(5s);
@@ -231,7 +232,9 @@ TEST(PlannerSimulationTest, RestoresThePolicyAfterRandomFaultsAndThenRests) {
     for (size_t index = 0; index < server_count; ++index) {
       SimulatedCell::Server& server = cell.get_server(index);
       server = {.name = server.name,
- .store_id = server.store_id, .is_up = false, .copies = server.copies};
+                .store_id = server.store_id,
+                .is_up = false,
+                .copies = server.copies};
       cell.start_server(index);
       cell.set_draining(index, false);
     }

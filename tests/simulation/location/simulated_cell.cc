@@ -230,11 +230,10 @@ bool SimulatedCell::advance_fill(const pb::VolumeEntry& entry, Server& target) {
   pb::ReportLoad::Request& report = reports_[entry.server()];
   const auto active_count = std::ranges::count(report.fills(), 0U, &pb::FillReport::failure_ms);
   const bool has_copy = target.copies.contains(entry.id());
-  const bool can_fill =
-      target.is_up && !target.is_stopping &&
-      !get_server(entry.server()).unreachable_peers.contains(target.name) &&
-      (has_copy ||
-       client::has_space_for_copy(options_.capacity_bytes, compute_used_bytes(target), size));
+  const bool can_fill = target.is_up && !target.is_stopping &&
+                        !get_server(entry.server()).unreachable_peers.contains(target.name) &&
+                        (has_copy || client::has_space_for_copy(options_.capacity_bytes,
+                                                                compute_used_bytes(target), size));
   fill.failure_duration = can_fill ? 0s : fill.failure_duration + kTick;
   if (can_fill && active_count < kFillConcurrency) fill.progress += kTick;
   if (can_fill && (has_copy || fill.progress >= kFullCopyDuration * size / kVolumeBytes)) {
@@ -351,9 +350,7 @@ void SimulatedCell::check_planned_stop(const pb::PlanStep& step) {
 void SimulatedCell::check_rebuild_delay(const pb::VolumeEntry& entry) {
   if (!entry.has_standby()) return;
   const Server& standby = get_server(entry.standby().server());
-  const auto is_healthy = [&](const Server& server) {
-    return server.is_up && !server.is_stopping;
-  };
+  const auto is_healthy = [&](const Server& server) { return server.is_up && !server.is_stopping; };
   const bool has_target = std::ranges::any_of(servers_, [&](const Server& server) {
     const pb::ServerEntry& stored = database_.get_server(server.name);
     return server.name != entry.server() && is_healthy(server) && !stored.is_draining() &&

@@ -98,15 +98,17 @@ TEST_F(PlanCommandTest, OperatorsChoiceEndsTheClaimOfASilentStandby) {
 }
 
 TEST_F(PlanCommandTest, NewVolumesAvoidSlowHardwareAlsoAfterItRegistersAgain) {
-  get_value(write<pb::ApplyPlan>("speed_changes {server: 'b1' store_id: 3 is_slow: true} "
-                                 "speed_changes {server: 'c1' is_slow: true}"));
+  get_value(
+      write<pb::ApplyPlan>("speed_changes {server: 'b1' store_id: 3 is_slow: true} "
+                           "speed_changes {server: 'c1' is_slow: true}"));
   for (const auto& [name, store_id] : {std::pair("b1", 3), std::pair("c1", 4)}) {
     get_value(write<pb::RegisterServer>(
         fmt::format("server {{name: '{}' stores {{store_id: {} capacity_bytes: 1000}}}}", name,
                     store_id),
         make_server(name)));
   }
-  const auto reply = get_value(write<pb::CreateVolumes>("volumes {name: 'new' wants_standby: true}"));
+  const auto reply =
+      get_value(write<pb::CreateVolumes>("volumes {name: 'new' wants_standby: true}"));
   EXPECT_EQ(reply.results(0).volume().server()[0], 'a');
   EXPECT_EQ(reply.results(0).volume().standby().server()[0], 'a');
 }

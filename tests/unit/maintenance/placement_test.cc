@@ -81,7 +81,11 @@ TEST(PlacementTest, BalanceExchangesRolesInsteadOfEnteringTheZoneOfTheStandby) {
   StorageUnit source = make_server("a", 100, {10, 10, 10});
   std::vector<StorageUnit> units;
   for (uint64_t store_id = 1; store_id <= 2; ++store_id)
-    units.push_back({.name = "b", .capacity_bytes = 100, .available_bytes = 70, .zone = "south", .store_id = store_id});
+    units.push_back({.name = "b",
+                     .capacity_bytes = 100,
+                     .available_bytes = 70,
+                     .zone = "south",
+                     .store_id = store_id});
   for (MovableVolume& volume : source.volumes) {
     volume.standby_zone = "south";
     volume.standby_store_id = 2;
