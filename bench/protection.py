@@ -12,15 +12,15 @@ from collections.abc import Callable
 
 from bench_cell import BenchCell, start_cell
 from support.cell import wait_until
-from support.monitoring import fetch_metrics
 
 TIMEOUT_S = 900
 BATCH_SIZE = 1000
+OUT_OF_SYNC_METRIC = "cellfs_unprotected_volumes{reason=out_of_sync}"
 
 
-def count_unprotected(bench: BenchCell, sync_site: str) -> float:
-    return fetch_metrics(bench.cell, sync_site).get(
-        'cellfs_unprotected_volumes{reason="out_of_sync"}', 1)
+def get_metric(bench: BenchCell, node: str, name: str) -> float:
+    metrics = bench.run_json("server", "status", node)["metrics"]
+    return float(next(metric["value"] for metric in metrics if metric["name"] == name))
 
 
 def time_repair(bench: BenchCell, phase: str, action: Callable[[], object],
@@ -29,7 +29,7 @@ def time_repair(bench: BenchCell, phase: str, action: Callable[[], object],
     sync_site = bench.cell.wait_for_sync_site()
 
     def get_step_count() -> float:
-        return fetch_metrics(bench.cell, sync_site)["cellfs_planner_steps_total"]
+        return get_metric(bench, sync_site, "cellfs_planner_steps_total")
 
     first_step_count = get_step_count()
     start_time = time.monotonic()
@@ -40,7 +40,7 @@ def time_repair(bench: BenchCell, phase: str, action: Callable[[], object],
     else:
         wait_until(lambda: get_step_count() > first_step_count, TIMEOUT_S)
         row["first_step_s"] = round(time.monotonic() - start_time, 1)
-        wait_until(lambda: count_unprotected(bench, sync_site) == 0, TIMEOUT_S)
+        wait_until(lambda: get_metric(bench, sync_site, OUT_OF_SYNC_METRIC) == 0, TIMEOUT_S)
     row["protected_s"] = round(time.monotonic() - start_time, 1)
     primaries = Counter(volume["server"] for volume in bench.run_json("volume", "list"))
     print(json.dumps(row | {"step_count": get_step_count() - first_step_count,
@@ -60,7 +60,8 @@ def main() -> None:
             cell.set_node_setting(server, "node", "zone", ("north", "south")[index % 2])
             names = [f"{server}.{number}" for number in range(options.volumes)]
             for offset in range(0, len(names), BATCH_SIZE):
-                bench.run("volume", "create", *names[offset:offset + BATCH_SIZE], "--server", server)
+                batch = names[offset:offset + BATCH_SIZE]
+                bench.run("volume", "create", *batch, "--server", server)
         time_repair(bench, "policy on", lambda: bench.run("volume", "default-standby", "on"))
         time_repair(bench, "planned restart", lambda: bench.run("server", "restart", servers[0]))
         for phase, nodes in (("server", servers[:1]), ("zone", servers[::2])):

@@ -23,7 +23,7 @@ def poll_until(get_value, timeout_s, interval_s=0.05):
     return value
 
 
-def wait_until(get_value, timeout_s=60, description="the condition", interval_s=0.05):
+def wait_until(get_value, timeout_s: float = 60, description="the condition", interval_s=0.05):
     """Returns the first true result of get_value()."""
     value = poll_until(get_value, timeout_s, interval_s)
     assert value, f"timed out after {timeout_s} s on {description}"
@@ -108,7 +108,7 @@ class Cell:
         status = self.run_json("cluster", "status", self.directory)
         return {node["name"]: node for node in status["nodes"]}
 
-    def wait_for_sync_site(self):
+    def wait_for_sync_site(self) -> str:
         return wait_until(
             lambda: [name for name, node in self.get_nodes().items() if node["is_sync_site"]],
             description="a sync site",
@@ -117,7 +117,7 @@ class Cell:
     def get_node_config_path(self, node):
         return self.directory / "nodes" / node / "node.toml"
 
-    def set_node_setting(self, node, section, key, value):
+    def set_node_setting(self, node, section, key, value) -> None:
         """Restarts the node with that line in its configuration."""
         path = self.get_node_config_path(node)
         lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key} =")]
@@ -138,10 +138,10 @@ class Cell:
     def get_pid(self, node):
         return int((self.directory / "nodes" / node / "run/server.pid").read_text())
 
-    def kill_node(self, node):
+    def kill_node(self, node) -> None:
         run_cellfs("cluster", "kill", self.directory, node)
 
-    def start_node(self, node):
+    def start_node(self, node) -> None:
         run_cellfs("cluster", "start", self.directory, node)
 
     def stop_supervisor(self, node):

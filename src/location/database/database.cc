@@ -91,7 +91,10 @@ void execute_once(const Transaction& transaction, const Handler& handler) {
   }
   const bool had_effect = handler.is_batch ? database.counters.generation() != previous_generation
                                            : !record.has_error();
-  if (handler.is_audited && had_effect) {
+  // One failure causes thousands of proposals, which would displace the administrators' records.
+  const bool is_proposal =
+      command.method_id() == rpc::get_declaration<pb::ProposeStandbyChanges>().id();
+  if (handler.is_audited && had_effect && !(is_proposal && transaction.has_planner())) {
     pb::AuditRecord audit_record;
     audit_record.set_sequence(database.audit_log.get_last_sequence() + 1);
     audit_record.set_method(handler.method_name);

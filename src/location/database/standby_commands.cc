@@ -9,11 +9,37 @@
 namespace cellfs::location {
 namespace {
 
-// A volume returns only to a server that has handed it over for a planned stop.
-void update_home_server(const Database& database, pb::VolumeEntry& promoted) {
+void record_failover(const Transaction& transaction, const std::string& server) {
+  constexpr Duration kMaxFailoverDuration = 30s;  // Of all volumes after one failure.
+  constexpr Duration kFailureRetention = 2h;
+  auto& failovers = *transaction.database.counters.mutable_failovers();
+  pb::FailoverRecord* record = find_element(failovers, server, &pb::FailoverRecord::server);
+  if (!record) record = failovers.Add();
+  const Duration interval(transaction.command.time_ns() - record->time_ns());
+  if (interval > kFailureRetention) record->clear_failure_count();
+  if (interval > kMaxFailoverDuration) record->set_failure_count(record->failure_count() + 1);
+  record->set_server(server);
+  record->set_time_ns(transaction.command.time_ns());
+}
+
+bool is_job_target(const pb::VolumeEntry& entry) {
+  const uint64_t store_id = entry.job().target_store_id();
+  return entry.job().target_server() == entry.server() &&
+         (store_id == 0 || store_id == entry.store_id());
+}
+
+// A volume returns after a planned stop, and under the protection policy also after a failure.
+void update_home_server(const Transaction& transaction, pb::VolumeEntry& promoted) {
   const std::string& former_primary = promoted.standby().server();
-  if (promoted.home_server() == promoted.server()) return promoted.clear_home_server();
-  if (database.get_server(former_primary).is_stopping()) promoted.set_home_server(former_primary);
+  const bool is_move = is_job_target(promoted);
+  const bool is_planned = transaction.database.get_server(former_primary).is_stopping();
+  if (!is_planned && !is_move) record_failover(transaction, former_primary);
+  if (promoted.home_server() == promoted.server() || (is_move && !promoted.job().is_handover()))
+    return promoted.clear_home_server();
+  if (is_planned || (!is_move && promoted.home_server().empty() &&
+                     transaction.database.counters.enforces_standbys())) {
+    promoted.set_home_server(former_primary);
+  }
 }
 
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
@@ -38,13 +64,9 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
     }
   }
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && transaction.has_planner())
-    update_home_server(database, entry);
+    update_home_server(transaction, entry);
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && entry.has_job()) {
-    const uint64_t store_id = entry.job().target_store_id();
-    if (entry.job().target_server() == entry.server() &&
-        (store_id == 0 || store_id == entry.store_id())) {
-      return end_job(database, std::move(entry), {});
-    }
+    if (is_job_target(entry)) return end_job(database, std::move(entry), {});
     const auto error = make_error(ErrorCode::kUnavailable, "volume {} has failed over to {}",
                                   entry.name(), entry.server());
     return fail_job(database, std::move(entry), error);
@@ -136,6 +158,7 @@ Reply<pb::SetStandby> execute(const Transaction& transaction,
   TRY(check_standby_is_redundant(transaction, entry));
   replace_standby(transaction, entry, server);
   entry.set_declines_standby(declines_standby);
+  entry.clear_home_server();
   if (entry.has_former_standby()) entry.mutable_former_standby()->clear_was_silent();
   entry = store_volume(database, entry);
   return reply;

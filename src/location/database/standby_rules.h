@@ -26,7 +26,6 @@ inline void set_standby_server(pb::VolumeEntry& entry, const std::string& server
     standby.clear_was_silent();
     entry.clear_former_standby();
   }
-  if (entry.home_server() != server) entry.clear_home_server();
   entry.clear_standby();
   if (!standby.server().empty()) *entry.mutable_standby() = std::move(standby);
 }

@@ -23,8 +23,8 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   assessment.has_full_standby = standby.is_full(store_id);
   assessment.has_stopping_primary = primary.state == ServerState::kStopping;
   assessment.is_away_from_home = entry.home_server() == standby.name && standby.is_running() &&
-                                 !standby.is_draining && !assessment.has_slow_standby &&
-                                 !assessment.has_full_standby;
+                                 standby.may_regain_volumes && !standby.is_draining &&
+                                 !assessment.has_slow_standby;
   assessment.has_next_standby = !entry.next_standby_server().empty();
   assessment.has_handover = entry.job().is_handover();
 }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/repeated_field.h"
+#include "location_client/copy_space.h"
 
 namespace cellfs::location {
 
@@ -21,6 +22,12 @@ bool ServerView::is_slow(uint64_t store_id) const {
 bool ServerView::is_full(uint64_t store_id) const {
   const PartitionView* partition = find_partition(store_id);
   return partition != nullptr && partition->is_full;
+}
+
+bool ServerView::is_nearly_full() const {
+  return std::ranges::all_of(partitions, [](const PartitionView& partition) {
+    return partition.used_bytes > partition.capacity_bytes / 100 * client::kNearlyFullPercent;
+  });
 }
 
 bool ServerView::accepts_copies() const {
@@ -49,7 +56,7 @@ uint64_t CellView::compute_fingerprint() const {
   for (const ServerView& server : servers_) {
     boost::hash_combine(hash, std::tuple(server.name, server.zone, server.is_running(),
                                          server.state == ServerState::kStopping, server.is_draining,
-                                         server.has_slow_link));
+                                         server.has_slow_link, server.may_regain_volumes));
     for (const PartitionView& partition : server.partitions) {
       boost::hash_combine(hash,
                           std::tuple(partition.store_id, partition.is_slow, partition.is_full));

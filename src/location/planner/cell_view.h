@@ -38,6 +38,7 @@ struct ServerView {
   // Whether a copy on `store_id` is behind a slow disk or link.
   bool is_slow(uint64_t store_id) const;
   bool is_full(uint64_t store_id) const;
+  bool is_nearly_full() const;  // Every working partition is.
   // Whether it may receive copies, space aside.
   bool accepts_copies() const;
   // False up to 0.5.0. Without a report, it assumes what gives up no copy.
@@ -51,6 +52,7 @@ struct ServerView {
   bool has_slow_link = false;
   // Its peers have had time to retry since its last outage, so their failures are its own fault.
   bool has_settled = false;
+  bool may_regain_volumes = false;  // Its last failover is long enough ago.
   std::vector<PartitionView> partitions;            // The working ones.
   const pb::ReportLoad::Request* report = nullptr;  // A recent one. Valid until the next arrives.
 };

@@ -6,7 +6,6 @@
 #include "base/repeated_field.h"
 #include "location/planner/health_tracker.h"
 #include "location/planner/target_chooser.h"
-#include "location_client/copy_space.h"
 
 namespace cellfs::location {
 namespace {
@@ -58,7 +57,7 @@ class Round {
   }
 
  private:
-  using Search = std::tuple<uint16_t, uint16_t, bool, uint64_t>;
+  using Search = std::tuple<uint16_t, uint16_t, bool, bool, uint64_t>;
 
   struct Work {
     size_t fill_count = 0;  // That the server sends.
@@ -123,7 +122,8 @@ class Round {
     const bool is_standby_stable =
         cell_.get_server(volume.standby_index).state == ServerState::kStable;
     if (!(assessment.has_stopping_primary || (primary.is_running() && is_standby_stable)) ||
-        work_[primary.index].handover_count >= kMaxHandoverCount ||
+        work_[primary.index].handover_count >=
+ (assessment.has_stopping_primary ? kMaxStopHandoverCount : kMaxElectiveHandoverCount) ||
         !history_.may_hand_over(volume.id, primary.name, now_)) {
       return;
     }
@@ -162,11 +162,10 @@ class Round {
   const ServerView* choose_standby_server(const AssessedVolume& volume,
                                           const CopyRequirements& requirements) {
     const Search search(volume.primary_index, volume.standby_index, requirements.needs_other_zone,
-                        requirements.max_used_percent.value_or(0));
+                        requirements.is_elective, requirements.max_used_percent);
     if (failed_searches_.contains(search)) return nullptr;
     const ServerView* target =
-        chooser_.choose_standby_server(volume.id, cell_.get_server(volume.primary_index),
-                                       cell_.get_server(volume.standby_index), requirements);
+        chooser_.choose_standby_server(get_entry(volume), requirements);
     if (target) ++work_[volume.primary_index].fill_count;
     if (!target && requirements.byte_count == 0 && !history_.has_failed_fills(volume.id))
       failed_searches_.insert(search);
@@ -189,7 +188,7 @@ class Round {
     if (is_relief && work_[volume.standby_index].relief_count >= kMaxReliefCount) return;
     const ServerView* target = choose_standby_server(
         volume,
-        {.max_used_percent = is_relief ? kMaxReliefTargetPercent : client::kNearlyFullPercent,
+        {.is_elective = true, .max_used_percent = is_relief ? kMaxReliefTargetPercent : 100,
          .needs_other_zone = !must_leave && cell_.spans_zones()});
     if (!target) return;
     if (assessment.has_full_standby) ++work_[volume.standby_index].relief_count;

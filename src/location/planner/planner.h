@@ -17,7 +17,9 @@ namespace cellfs::location {
 inline constexpr size_t kMaxStepCount = 2000;  // Of one round, and so of one commit.
 // A step that improves a protected volume waits while its primary has this many fills.
 inline constexpr size_t kMaxElectiveFillCount = 128;
-inline constexpr size_t kMaxHandoverCount = 1000;  // In progress on one server.
+// The handovers in progress on one server.
+inline constexpr size_t kMaxStopHandoverCount = 1000;
+inline constexpr size_t kMaxElectiveHandoverCount = 128;
 
 struct Plan {
   std::vector<pb::PlanStep> steps;  // The most urgent first, and at most one for each volume.

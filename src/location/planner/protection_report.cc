@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "location_client/copy_space.h"
+
 namespace cellfs::location {
 namespace {
 
@@ -14,6 +16,19 @@ void add_volumes(pb::ServerStatus& status, const pb::VolumeSample& sample, std::
               fmt::format("{} ({}): {}{}", description, sample.count(),
                           fmt::join(sample.names(), ", "), has_more ? " ..." : ""),
               std::move(remedy));
+}
+
+void add_full_servers(pb::ServerStatus& status, const CellView& cell) {
+  std::vector<std::string_view> names;
+  for (const ServerView& server : cell.get_servers()) {
+    if (server.is_running() && server.is_nearly_full()) names.push_back(server.name);
+  }
+  if (names.empty()) return;
+  add_problem(status,
+              fmt::format("servers whose disks are over {}% full have no space for larger missing "
+                          "copies: {}",
+                          client::kNearlyFullPercent, fmt::join(names, ", ")),
+              "Free space there, or run `cellfs partition add`.");
 }
 
 void add_slow_hardware(pb::ServerStatus& status, const Database& database) {
@@ -37,7 +52,7 @@ void add_slow_hardware(pb::ServerStatus& status, const Database& database) {
 
 }  // namespace
 
-pb::ServerStatus describe_protection(const Database& database,
+pb::ServerStatus describe_protection(const Database& database, const CellView& cell,
                                      const pb::ProtectionStatus& protection) {
   pb::ServerStatus status;
   add_volumes(status, protection.without_standby(), "no_standby", "volumes without a standby",
@@ -53,6 +68,10 @@ pb::ServerStatus describe_protection(const Database& database,
               "volumes with a read-only copy on a server that is down",
               "The copies are replaced by themselves. If this lasts, start that server, or add a "
               "file server.");
+  if (protection.has_without_standby() || protection.has_out_of_sync() ||
+      protection.has_in_one_zone() || protection.has_with_lost_replica()) {
+    add_full_servers(status, cell);
+  }
   add_slow_hardware(status, database);
   return status;
 }

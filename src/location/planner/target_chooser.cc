@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <optional>
 #include <tuple>
 
 #include "base/repeated_field.h"
@@ -22,6 +23,7 @@ TargetChooser::TargetChooser(const CellView& cell, const AttemptHistory& history
     target.name_hash = boost::hash_value(server.name);
     target.zone_index = find_element(cell.get_servers(), server.zone, &ServerView::zone)->index;
     target.accepts_copies = server.accepts_copies();
+    target.is_nearly_full = server.is_nearly_full();
     for (const PartitionView& partition : server.partitions) {
       if (partition.is_slow) continue;
       target.capacity_bytes += partition.capacity_bytes;
@@ -41,9 +43,8 @@ bool TargetChooser::has_space(const ServerView& server,
                               const CopyRequirements& requirements) const {
   const uint64_t byte_count = requirements.byte_count;
   const auto has_space_for_copy = [&](uint64_t capacity_bytes, uint64_t used_bytes) {
-    return requirements.max_used_percent
-               ? used_bytes + byte_count < capacity_bytes / 100 * *requirements.max_used_percent
-               : client::has_space_for_copy(capacity_bytes, used_bytes, byte_count);
+    return used_bytes + byte_count < capacity_bytes / 100 * requirements.max_used_percent &&
+           client::has_space_for_copy(capacity_bytes, used_bytes, byte_count);
   };
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = targets_[server.index].incoming_bytes;
@@ -90,20 +91,21 @@ const ServerView* TargetChooser::choose_server(uint64_t volume_id,
   return server;
 }
 
-const ServerView* TargetChooser::choose_standby_server(uint64_t volume_id,
-                                                       const ServerView& primary,
-                                                       const ServerView& standby,
-                                                       const CopyRequirements& requirements) {
-  using Rank = std::tuple<size_t, bool, bool>;
-  return choose_server(volume_id, requirements, [&](const ServerView& server) {
+const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& entry, const CopyRequirements& requirements) {
+  const ServerView& primary = cell_.get_server(entry.server());
+  const ServerView& standby = cell_.get_server(entry.standby().server());
+  const ServerView& home = cell_.get_server(entry.home_server());
+  using Rank = std::tuple<size_t, bool, bool, bool, bool>;
+  return choose_server(entry.id(), requirements, [&](const ServerView& server) {
     const bool is_in_zone = targets_[server.index].zone_index == targets_[primary.index].zone_index;
     if (&server == &primary || &server == &standby || (is_in_zone && requirements.needs_other_zone))
       return std::optional<Rank>();
-    const size_t failure_rank = history_.get_failure_rank(volume_id, server.name);
+    const size_t failure_rank = history_.get_failure_rank(entry.id(), server.name);
     const bool is_unstable = server.state != ServerState::kStable;
-    if (requirements.max_used_percent && (failure_rank != 0 || is_unstable))
+    if (requirements.is_elective && (failure_rank != 0 || is_unstable))
       return std::optional<Rank>();
-    return std::optional(Rank(failure_rank, is_unstable, is_in_zone));
+    return std::optional(Rank(failure_rank, is_unstable, is_in_zone,
+ targets_[server.index].is_nearly_full, &server != &home));
   });
 }
 

@@ -1,7 +1,6 @@
 // Chooses the servers for the new copies of one round, and counts what it has given to each.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "location/planner/attempt_history.h"
@@ -12,8 +11,9 @@ namespace cellfs::location {
 struct CopyRequirements {
   uint64_t byte_count = 0;  // 0 if unknown. The receiver checks the space again.
   // The volume has a current copy meanwhile, so the new one waits for a stable server that has
-  // never failed it, and whose disk it leaves at most this full.
-  std::optional<uint64_t> max_used_percent = {};
+  // never failed it.
+  bool is_elective = false;
+  uint64_t max_used_percent = 100;  // Of the target's disk, beside client::has_space_for_copy.
   bool needs_other_zone = false;
 };
 
@@ -25,9 +25,7 @@ class TargetChooser {
   void add_incoming_copy(const ServerView& server, uint64_t byte_count);
 
   // These count the copy. Null if no server can take it.
-  const ServerView* choose_standby_server(uint64_t volume_id, const ServerView& primary,
-                                          const ServerView& standby,
-                                          const CopyRequirements& requirements);
+  const ServerView* choose_standby_server(const pb::VolumeEntry& entry, const CopyRequirements& requirements);
   const ServerView* choose_replica_server(const pb::VolumeEntry& entry);
 
  private:
@@ -35,6 +33,7 @@ class TargetChooser {
     uint64_t name_hash = 0;
     size_t zone_index = 0;
     bool accepts_copies = false;
+    bool is_nearly_full = false;
     uint64_t capacity_bytes = 0;  // Of its partitions that are not slow.
     uint64_t used_bytes = 0;
     uint64_t incoming_bytes = 0;

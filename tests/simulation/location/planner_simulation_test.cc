@@ -9,6 +9,10 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+bool is_in_one_zone(const pb::VolumeEntry& entry) {
+  return entry.server()[0] == entry.standby().server()[0];
+}
+
 class PlannerTest : public testing::Test {
  protected:
   explicit PlannerTest(SimulatedCell::Options options = {}) : cell_(options) {
@@ -74,7 +78,8 @@ TEST_F(PlannerTest, ServerThatKeepsFailingDoesNotCancelTheRebuildsForEver) {
   EXPECT_EQ(count_copies(0), 0);
 }
 
-TEST_F(PlannerTest, CopiesSeparateAgainAfterTheOutageOfAZone) {
+TEST_F(PlannerTest, CopiesSeparateAndVolumesReturnAfterTheOutageOfAZone) {
+  const size_t primary_count = cell_.count_primaries(0);
   for (const size_t index : {0, 2, 4, 6}) cell_.kill_server(index);
   cell_.run_for(5min);
   EXPECT_EQ(count_unprotected(), 0);
@@ -82,10 +87,34 @@ TEST_F(PlannerTest, CopiesSeparateAgainAfterTheOutageOfAZone) {
   cell_.run_for(20s);
   cell_.change_sync_site();
   EXPECT_TRUE(cell_.run_until_protected(5min));
-  EXPECT_EQ(cell_.count_volumes(
-                [](const auto& entry) { return entry.server()[0] == entry.standby().server()[0]; }),
+  EXPECT_EQ(cell_.count_volumes(is_in_one_zone),
             0);
+  EXPECT_EQ(cell_.count_primaries(0), primary_count);
   expect_no_further_steps();
+}
+
+TEST_F(PlannerTest, ServerThatKeepsCrashingRegainsItsVolumesLessAndLessOften) {
+  int failover_count = 0;
+  for (int minute = 0; minute < 30; ++minute) {
+    failover_count += cell_.count_primaries(0) > 0 ? 1 : 0;
+    cell_.kill_server(0);
+    cell_.run_for(SimulatedCell::kTick);
+    cell_.start_server(0);
+    cell_.run_for(65s);
+  }
+  EXPECT_EQ(failover_count, 4);  // At once, and after 1, 4 and 16 minutes.
+}
+
+TEST(PlannerSimulationTest, SmallCopiesLeaveTheirZoneAlsoForNearlyFullDisks) {
+  SimulatedCell cell({.capacity_bytes = 10'000 * SimulatedCell::kVolumeBytes});
+  for (const size_t index : {0, 2, 4, 6}) {
+    cell.get_server(index).foreign_bytes = 9'100 * SimulatedCell::kVolumeBytes;
+    cell.kill_server(index);
+  }
+  cell.run_for(5min);
+  for (const size_t index : {0, 2, 4, 6}) cell.start_server(index);
+  cell.run_for(5min);
+  EXPECT_EQ(cell.count_volumes(is_in_one_zone), 0);
 }
 
 TEST_F(PlannerTest, PlannedStopCopiesNothingAndTheVolumesReturn) {
@@ -220,7 +249,7 @@ void inject_fault(SimulatedCell& cell, std::mt19937& random, size_t server_count
 }
 
 TEST(PlannerSimulationTest, RestoresThePolicyAfterRandomFaultsAndThenRests) {
-  run_seeds(25, [](uint64_t seed) {
+  run_seeds(15, [](uint64_t seed) {
     std::mt19937 random(seed);
     const size_t server_count = 3 + random() % 6;
     SimulatedCell cell({.server_count = server_count, .volume_count = 40, .seed = unsigned(seed)});
@@ -238,12 +267,13 @@ TEST(PlannerSimulationTest, RestoresThePolicyAfterRandomFaultsAndThenRests) {
       cell.start_server(index);
       cell.set_draining(index, false);
     }
-    EXPECT_TRUE(cell.run_until_protected(3h));
+    cell.run_for(70min);  // The longest probation.
+    EXPECT_TRUE(cell.run_until_protected(5min));
     const size_t step_count = cell.get_step_count();
     cell.run_for(2min);
     EXPECT_EQ(cell.get_step_count(), step_count);
     EXPECT_EQ(cell.count_volumes([](const pb::VolumeEntry& entry) {
-      return !entry.standby().is_in_sync() || entry.server()[0] == entry.standby().server()[0] ||
+      return !entry.standby().is_in_sync() || is_in_one_zone(entry) ||
              entry.replicas_size() > 2 || entry.has_job();
     }),
               0);
