@@ -1,5 +1,7 @@
 #include "storage/harness.h"
 
+#include <thread>
+
 namespace cellfs::volume::bench {
 namespace {
 
@@ -61,6 +63,21 @@ SnapshotId get_labelled_snapshot(const Volume& volume, std::string_view label) {
   const VolumeInfo info = volume.get_info();
   const pb::Snapshot* snapshot = find_snapshot(*info.metadata, label);
   return SnapshotId{snapshot == nullptr ? 0 : snapshot->id()};
+}
+
+void commit_small_writes(const std::stop_token& stop_token, const Volume& volume,
+                         std::string_view name, Duration interval) {
+  Latencies latencies;
+  load::Random random(1);
+  while (!stop_token.stop_requested()) {
+    const TimePoint start = Clock::now();
+    CHECK(volume.mutate_and_wait([&](Transaction& transaction) {
+      return transaction.write_file(get_file_inode(0), 0, draw_data(random, 4 * kKiB));
+    }));
+    latencies.add_since(start);
+    std::this_thread::sleep_for(interval);
+  }
+  latencies.print(name);
 }
 
 void print_figure(std::string_view name, double value) {

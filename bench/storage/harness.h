@@ -3,6 +3,7 @@
 #pragma once
 
 #include <mutex>
+#include <stop_token>
 
 #include "load/report/statistics.h"
 #include "load/workload/sampling.h"
@@ -16,6 +17,7 @@ struct Options {
   size_t volume_count = 5000;
   size_t files_per_volume = 40;
   size_t median_file_bytes = 3000;
+  size_t segment_count = 100'000;
   size_t stream_mib = 1024;
   double duration_s = 10;
   double write_duration_s = 10;
@@ -30,6 +32,7 @@ Result<> run_mix(const Options& options);
 Result<> run_stream(const Options& options);
 Result<> run_scale(const Options& options);
 Result<> run_night(const Options& options);
+Result<> run_segments(const Options& options);
 
 // File `index` of a volume is named by its index, in the root directory.
 inline InodeId get_file_inode(size_t index) { return InodeId{index + 2}; }
@@ -39,6 +42,10 @@ Result<Volumes> fill_volumes(Partition& partition, const Options& options);
 
 Result<> snapshot_volumes(const Volumes& volumes, const std::string& label);
 SnapshotId get_labelled_snapshot(const Volume& volume, std::string_view label);  // 0 if none.
+
+// Overwrites the volume's first file until it is stopped, and then prints the latencies.
+void commit_small_writes(const std::stop_token& stop_token, const Volume& volume,
+                         std::string_view name, Duration interval);
 
 void print_figure(std::string_view name, double value);
 double get_elapsed_s(TimePoint start);

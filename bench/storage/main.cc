@@ -7,7 +7,11 @@
 int main(int argc, char** argv) {
   using namespace cellfs::volume::bench;
   const std::map<std::string, cellfs::Result<> (*)(const Options&)> scenarios{
-      {"mix", run_mix}, {"stream", run_stream}, {"scale", run_scale}, {"night", run_night}};
+      {"mix", run_mix},
+      {"stream", run_stream},
+      {"scale", run_scale},
+      {"night", run_night},
+      {"segments", run_segments}};
   std::string scenario;
   Options options;
 
@@ -21,6 +25,7 @@ int main(int argc, char** argv) {
   parser.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
   parser.add_option("--files-per-volume", options.files_per_volume)->check(CLI::PositiveNumber);
   parser.add_option("--median-file-bytes", options.median_file_bytes)->check(CLI::PositiveNumber);
+  parser.add_option("--segment-count", options.segment_count)->check(CLI::Range(1000, 10'000'000));
   parser.add_option("--stream-mib", options.stream_mib)->check(CLI::PositiveNumber);
   parser.add_option("--seconds", options.duration_s)->check(CLI::PositiveNumber);
   parser.add_option("--write-seconds", options.write_duration_s, "Of scale's overwrites")

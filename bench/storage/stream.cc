@@ -13,20 +13,6 @@ std::string_view get_block(size_t index) {
   return draw_data(random, kMiB);
 }
 
-void commit_small_writes(const std::stop_token& stop_token, const Volume& volume,
-                         std::string_view name) {
-  Latencies latencies;
-  load::Random random(1);
-  while (!stop_token.stop_requested()) {
-    const TimePoint start = Clock::now();
-    CHECK(volume.mutate_and_wait([&](Transaction& transaction) {
-      return transaction.write_file(get_file_inode(0), 0, draw_data(random, 4 * kKiB));
-    }));
-    latencies.add_since(start);
-  }
-  latencies.print(name);
-}
-
 void print_throughput(std::string_view name, const Options& options, TimePoint start,
                       double start_cpu_s) {
   const auto mib = static_cast<double>(options.stream_mib);
@@ -35,9 +21,9 @@ void print_throughput(std::string_view name, const Options& options, TimePoint s
 }
 
 Result<> write_stream(const Options& options, const Volumes& volumes) {
-  std::jthread small_writer(commit_small_writes, std::cref(*volumes[1]), "lone_commit");
+  std::jthread small_writer(commit_small_writes, std::cref(*volumes[1]), "lone_commit", 0s);
   std::this_thread::sleep_for(1s);
-  small_writer = std::jthread(commit_small_writes, std::cref(*volumes[1]), "small_commit");
+  small_writer = std::jthread(commit_small_writes, std::cref(*volumes[1]), "small_commit", 0s);
   const TimePoint start = Clock::now();
   const double start_cpu_s = get_cpu_s();
   MutationGroup commits(kWindowMib);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr char kBallastName[] = "ballast";
 constexpr uint64_t kMaxBallastBytes = 16 * kMiB;
+constexpr double kCleaningDebtBytesPerLag = 512 * kMiB;
 constexpr auto kCleanerRetryDelay = 20ms;
 
 // A large disk has large tables, whose compactions need more room.
@@ -92,9 +93,13 @@ bool DiskSpace::needs_cleaning() const {
 double DiskSpace::get_cleaner_lag() const {
   const int64_t headroom = std::max<int64_t>(get_headroom(SpaceUse::kData), 0);
   const int64_t reserve_bytes = reserve_bytes_;
-  if (headroom >= reserve_bytes || !needs_cleaning()) return 0;
-  return std::lerp(LogThrottle::kMaxLongLag, LogThrottle::kMinThrottledLag,
-                   static_cast<double>(headroom) / static_cast<double>(reserve_bytes));
+  const double debt_lag =
+      std::min(static_cast<double>(cleaning_debt_bytes_) / kCleaningDebtBytesPerLag,
+               LogThrottle::kMaxLongLag);
+  if (headroom >= reserve_bytes || !needs_cleaning()) return debt_lag;
+  return std::max(debt_lag,
+                  std::lerp(LogThrottle::kMaxLongLag, LogThrottle::kMinThrottledLag,
+                            static_cast<double>(headroom) / static_cast<double>(reserve_bytes)));
 }
 
 Result<> DiskSpace::check_space(SpaceUse use) const {

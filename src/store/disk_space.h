@@ -47,6 +47,8 @@ class DiskSpace {
   void record_file_growth(uint64_t byte_count) { free_bytes_ -= static_cast<int64_t>(byte_count); }
   // The garbage that the cleaner cannot free. Nobody waits for it.
   void set_unreclaimable_bytes(uint64_t byte_count) { unreclaimable_bytes_ = byte_count; }
+  // How far the log has outrun the cleaner since the garbage exceeded its bound.
+  void set_cleaning_debt(uint64_t byte_count) { cleaning_debt_bytes_ = byte_count; }
 
   // kBusy if the cleaner is about to make room for `use`, and kNoSpace if it cannot.
   Result<> check_space(SpaceUse use) const;
@@ -64,8 +66,9 @@ class DiskSpace {
   }
   // Whether the reclaimable garbage exceeds the space that new data can use without cleaning.
   bool needs_cleaning() const;
-  // For a LogThrottle. While cleaning is needed, it rises as the headroom of kData falls from the
-  // size of the reserve to 0, so that heavy writers leave that headroom to light ones.
+  // For a LogThrottle. It rises with the cleaning debt. While cleaning is needed, it also rises as
+  // the headroom of kData falls from the size of the reserve to 0, so that heavy writers leave that
+  // headroom to light ones.
   double get_cleaner_lag() const;
   // What `use` can take without cleaning. Negative if it has a deficit.
   int64_t get_headroom(SpaceUse use) const;
@@ -84,6 +87,7 @@ class DiskSpace {
   std::atomic<int64_t> free_bytes_ = 0;     // Includes the allocated ballast.
   std::atomic<int64_t> buffered_bytes_ = 0;
   std::atomic<uint64_t> unreclaimable_bytes_ = 0;
+  std::atomic<uint64_t> cleaning_debt_bytes_ = 0;
   std::atomic<int64_t> excess_history_bytes_ = 0;  // See admit_retained_removal.
   const SpaceReservation::Total reservation_total_ = std::make_shared<std::atomic<uint64_t>>();
 };

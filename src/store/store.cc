@@ -152,6 +152,7 @@ void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) 
   log_end_ = frame.get_address();
   log_end_.offset += frame.get_size();
   replay_bytes_ += frame.get_size();
+  logged_bytes_ += frame.get_size();
   durable_position_ = log_end_.position;
 }
 

@@ -63,6 +63,7 @@ class Store {
   }
   StoreIdentity get_identity() const;
   uint64_t get_durable_position() const { return durable_position_; }
+  uint64_t get_logged_bytes() const { return logged_bytes_; }  // Since the store was opened.
   uint64_t get_checkpoint_position() const { return checkpoint_position_; }
   const StoreOptions& get_options() const { return options_; }
   SpaceUsage get_space_usage() const { return disk_space_.get_usage(); }
@@ -159,6 +160,7 @@ class Store {
   std::deque<std::string> patched_values_;  // Of the next patches that the log will apply.
   FrameAddress log_end_;
   std::atomic<uint64_t> durable_position_ = 0;
+  std::atomic<uint64_t> logged_bytes_ = 0;
   std::atomic<uint64_t> replay_bytes_ = 0;  // Of the log since the last checkpoint.
 
   std::mutex checkpoint_mutex_;

@@ -26,8 +26,13 @@ double get_live_fraction(const store::SegmentUsage& segment) {
 
 void SpaceCleaner::start() {
   thread_.start(
-      "volume-clean", [this] { return run_background_step(); },
-      [this] { return exceeds_garbage(kUrgentLiveBytesPerGarbageByte, kUrgentGarbageSlackBytes); });
+      "volume-clean",
+      [this] {
+        Result<bool> has_more = run_background_step();
+        update_debt(has_more.value_or(false));
+        return has_more;
+      },
+      [this] { return exceeds_garbage_bound(); });
 }
 
 Result<> SpaceCleaner::clean_all_segments() {
@@ -96,6 +101,19 @@ bool SpaceCleaner::exceeds_garbage(uint64_t divisor, uint64_t slack_bytes) const
   return space.segment_bytes - emptied_bytes_ >
          space.live_bytes + slack_bytes +
              std::max(space.live_bytes / divisor, store::kMinGarbageBytes);
+}
+
+bool SpaceCleaner::exceeds_garbage_bound() const {
+  return exceeds_garbage(kUrgentLiveBytesPerGarbageByte, kUrgentGarbageSlackBytes);
+}
+
+// Beyond the bound, the log may advance only as fast as the cleaner. The garbage of a purge or a
+// deleted snapshot is no debt, so nobody waits until that is freed.
+void SpaceCleaner::update_debt(bool is_cleaning) {
+  const uint64_t logged_bytes = store_.get_logged_bytes();
+  if (!is_cleaning || !exceeds_garbage_bound() || matched_log_bytes_ > logged_bytes)
+    matched_log_bytes_ = logged_bytes;
+  store_.get_disk_space().set_cleaning_debt(logged_bytes - matched_log_bytes_);
 }
 
 // Closing costs a checkpoint and leaves small segments. A busy log soon leaves its segments without
@@ -183,6 +201,7 @@ Result<> SpaceCleaner::relocate_blobs() {
     deferred_segments_.erase(segment.id);
     emptied_segments_[segment.id] = {segment.size, store_.get_durable_position()};
     emptied_bytes_ += segment.size;
+    matched_log_bytes_ += segment.size;
   }
   cleaning_.reset();
   return {};

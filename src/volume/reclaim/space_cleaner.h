@@ -39,6 +39,8 @@ class SpaceCleaner {
   Result<bool> run_cleaning_step();
   // Whether the garbage exceeds `slack_bytes` and the live data divided by `divisor`.
   bool exceeds_garbage(uint64_t divisor, uint64_t slack_bytes) const;
+  bool exceeds_garbage_bound() const;
+  void update_debt(bool is_cleaning);
   bool should_close_segments();
   // Also tells the store how much garbage cannot be freed.
   void select_segments();
@@ -58,6 +60,8 @@ class SpaceCleaner {
   TimePoint next_pass_time_;
   TimePoint next_selection_time_;
   TimePoint next_closing_time_;
+  // The position in Store::get_logged_bytes up to which the cleaner has emptied as many bytes.
+  uint64_t matched_log_bytes_ = 0;
   uint64_t removed_bytes_ = 0;
   uint64_t written_bytes_ = 0;  // With the removed ones, when closing was last considered.
   std::vector<store::SegmentUsage> candidates_;  // The emptiest is last.
