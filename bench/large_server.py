@@ -221,14 +221,14 @@ class Benchmark(BenchCell):
                          "--directory-stride", directory_count // 30_000 * 10 + 11)
 
     def run_restart(self) -> None:
-        """After SIGKILL, which comes during writes and with nothing in the page cache."""
+        """After SIGKILL, which directly follows writes, and with nothing in the page cache."""
         self.create_files(duration_s=5)
         self.run("cluster", "kill", self.cell_directory, SERVER)
         self.drop_page_cache("tables")
         self.drop_page_cache("segments")
         start_time = time.monotonic()
         self.run("cluster", "start", self.cell_directory, SERVER)
-        self.run("file", "list", f"scale.{self.options.volume_count - 1}:/")
+        self.run("file", "ls", f"scale.{self.options.volume_count - 1}:/")
         print(f"  to the first listing: {time.monotonic() - start_time:.1f} s")
 
     def run_phase(self, phase: str) -> None:
