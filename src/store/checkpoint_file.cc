@@ -47,6 +47,30 @@ Result<> write_checkpoint_file(const Path& directory, const pb::StoreCheckpoint&
   return {};
 }
 
+std::vector<std::pair<SegmentId, int64_t>> list_live_bytes(const pb::StoreCheckpoint& checkpoint) {
+  std::vector<std::pair<SegmentId, int64_t>> entries(checkpoint.live_bytes().begin(),
+                                                     checkpoint.live_bytes().end());
+  const int count =
+      std::min(checkpoint.segment_id_increments_size(), checkpoint.segment_live_bytes_size());
+  SegmentId segment = 0;
+  for (int index = 0; index < count; ++index) {
+    segment += checkpoint.segment_id_increments(index);
+    entries.emplace_back(segment, checkpoint.segment_live_bytes(index));
+  }
+  return entries;
+}
+
+void set_live_bytes(pb::StoreCheckpoint& checkpoint, const std::vector<SegmentUsage>& segments) {
+  checkpoint.clear_live_bytes();
+  checkpoint.clear_segment_id_increments();
+  checkpoint.clear_segment_live_bytes();
+  SegmentId previous_id = 0;
+  for (const SegmentUsage& segment : segments) {
+    checkpoint.add_segment_id_increments(segment.id - std::exchange(previous_id, segment.id));
+    checkpoint.add_segment_live_bytes(segment.live_bytes);
+  }
+}
+
 Result<> check_disk_is_readable(const Path& directory) {
   for (const char* name : kFileNames) {
     if (const Result<File> file = File::open(directory / name, O_RDONLY))

@@ -33,9 +33,8 @@ Result<> Store::load_checkpoint() {
     return make_error(ErrorCode::kCorrupt, "the directory has segments but no checkpoint file");
   }
   frame_salt_ = checkpoint_.frame_salt();
-  for (const auto& [segment, live_bytes] : checkpoint_.live_bytes()) {
+  for (const auto& [segment, live_bytes] : list_live_bytes(checkpoint_))
     segments_.add_live_bytes(segment, live_bytes);
-  }
   TRY_ASSIGN(tables_, TableSet::open(options_.directory, options_.get_table_cache_bytes(),
                                      checkpoint_.table_generation(), &disk_queue_));
   index_ = std::make_unique<KeyIndex>(*tables_);
@@ -138,10 +137,7 @@ void Store::freeze_checkpoint() {
   throttle_.reset_accounts();
   space_throttle_.reset_accounts();
   record_absent_stalls();
-
-  auto& live_bytes = *checkpoint_.mutable_live_bytes();
-  live_bytes.clear();
-  for (const SegmentUsage& segment : segments) live_bytes[segment.id] = segment.live_bytes;
+  set_live_bytes(checkpoint_, segments);
 }
 
 Result<> Store::raise_incarnation(uint64_t incarnation) {

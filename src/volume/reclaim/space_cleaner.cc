@@ -146,7 +146,7 @@ void SpaceCleaner::select_segments() {
   std::vector<store::SegmentUsage> worthwhile_segments;
   for (const store::SegmentUsage& segment : segments) {
     open_garbage_bytes_ -= segment.get_garbage_bytes();
-    if (emptied_segments_.contains(segment.id)) continue;
+    if (emptied_ids_.contains(segment.id)) continue;
     const bool is_worth_copying =
         std::cmp_greater(segment.get_garbage_bytes(),
                          segment.live_bytes / kMaxWriteAmplification + 8 * store::kBlockBytes) &&
@@ -199,7 +199,8 @@ Result<> SpaceCleaner::relocate_blobs() {
     defer_segment(segment.id, /*has_error=*/false);
   } else {
     deferred_segments_.erase(segment.id);
-    emptied_segments_[segment.id] = {segment.size, store_.get_durable_position()};
+    emptied_segments_.push_back({segment.id, segment.size, store_.get_durable_position()});
+    emptied_ids_.insert(segment.id);
     emptied_bytes_ += segment.size;
     matched_log_bytes_ += segment.size;
   }
@@ -214,19 +215,19 @@ void SpaceCleaner::defer_segment(store::SegmentId segment, bool has_error) {
 }
 
 Result<> SpaceCleaner::remove_emptied_segments(bool forces_checkpoint) {
-  for (auto entry = emptied_segments_.begin(); entry != emptied_segments_.end();) {
-    if (entry->second.position > store_.get_checkpoint_position()) {
-      if (!forces_checkpoint) {
-        ++entry;
-        continue;
-      }
+  while (!emptied_segments_.empty()) {
+    const EmptiedSegment segment = emptied_segments_.front();
+    if (segment.position > store_.get_checkpoint_position()) {
+      if (!forces_checkpoint) break;
       // On a completely full disk, only the removal makes room for a checkpoint.
       const Result<> written = store_.write_checkpoint();
       if (!written && written.error().code != ErrorCode::kNoSpace) TRY(written);
     }
-    emptied_bytes_ -= entry->second.size;
-    removed_bytes_ += entry->second.size;
-    TRY(store_.remove_segment(emptied_segments_.extract(entry++).key()));
+    emptied_segments_.pop_front();
+    emptied_ids_.erase(segment.id);
+    emptied_bytes_ -= segment.size;
+    removed_bytes_ += segment.size;
+    TRY(store_.remove_segment(segment.id));
   }
   return {};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
+#include <unordered_set>
 
 #include "volume/reclaim/reclaim_thread.h"
 #include "volume/reclaim/segment_cleaner.h"
@@ -20,6 +22,7 @@ class SpaceCleaner {
 
  private:
   struct EmptiedSegment {
+    store::SegmentId id = 0;
     uint64_t size = 0;
     uint64_t position = 0;  // From this position of the log on, nothing refers to it.
   };
@@ -68,7 +71,8 @@ class SpaceCleaner {
   int64_t open_garbage_bytes_ = 0;               // In segments that were not cleanable yet.
   std::optional<Cleaning> cleaning_;
   std::map<store::SegmentId, Deferral> deferred_segments_;  // Some frame or blob was unreadable.
-  std::map<store::SegmentId, EmptiedSegment> emptied_segments_;
+  std::deque<EmptiedSegment> emptied_segments_;  // Ascending by position.
+  std::unordered_set<store::SegmentId> emptied_ids_;
   uint64_t emptied_bytes_ = 0;
 
   ReclaimThread thread_{store_};

@@ -44,7 +44,7 @@ TEST_F(DiskErrorTest, CleanerRemovesNoSegmentThatTheCheckpointNeeds) {
   ASSERT_OK(partition_->reclaim_space());
   ASSERT_FALSE(std::filesystem::exists(cleaned_segment));
   const auto checkpoint = get_value(store::read_checkpoint_file(options_.directory)).value();
-  for (const auto& [segment, live_bytes] : checkpoint.live_bytes())
+  for (const auto& [segment, live_bytes] : store::list_live_bytes(checkpoint))
     EXPECT_TRUE(live_bytes == 0 || std::filesystem::exists(get_store().get_segment_path(segment)));
 }
 
