@@ -89,7 +89,8 @@ class Benchmark(BenchCell):
                    "--volume-count", options.volume_count, "--data-size", options.data_size,
                    "--data-interval", options.data_interval,
                    "--thread-count", options.thread_count, *arguments]
-        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True,
+                                env={**os.environ, "SPDLOG_LEVEL": "error"})
 
     def run_clients(self, mode: str, *arguments: object, duration_s: int | None = None) -> int:
         """Prints the rate of each minute, and returns the next directory."""

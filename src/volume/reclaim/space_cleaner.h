@@ -71,7 +71,7 @@ class SpaceCleaner {
   int64_t open_garbage_bytes_ = 0;               // In segments that were not cleanable yet.
   std::optional<Cleaning> cleaning_;
   std::map<store::SegmentId, Deferral> deferred_segments_;  // Some frame or blob was unreadable.
-  std::deque<EmptiedSegment> emptied_segments_;  // Ascending by position.
+  std::deque<EmptiedSegment> emptied_segments_;             // Ascending by position.
   std::unordered_set<store::SegmentId> emptied_ids_;
   uint64_t emptied_bytes_ = 0;
 
