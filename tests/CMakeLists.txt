@@ -14,6 +14,7 @@ foreach(kind unit simulation)
   endforeach()
 endforeach()
 target_link_libraries(fileserver_simulation_test PRIVATE cellfs_client)  # For both sides of the lease.
+target_link_libraries(location_simulation_test PRIVATE cellfs_fileserver)  # For its controllers.
 
 add_subdirectory(protocol)
 add_subdirectory(tools)

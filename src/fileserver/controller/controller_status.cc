@@ -55,10 +55,8 @@ void ControllerHost::add_fills(pb::ReportLoad::Request& report) const {
   for (const ControlledVolume* volume : filling_volumes_) {
     const LocalVolume& local = volume->local;
     if (!local.entry || !local.read_write) continue;
-    const FillHistory& history = volume->controller.get_fill_history();
-    const bool is_attempted = history.get_server() == get_fill_target(*local.entry) &&
-                              !volume->controller.is_running(Lane::kTransfer);
-    const Duration failure_duration = is_attempted ? history.get_failure_duration(now) : 0s;
+    const Duration failure_duration =
+        volume->controller.get_failure_duration(get_fill_target(*local.entry), now);
     fills.push_back({failure_duration >= kMaxFailureDuration, local.read_write_load.get_load(now),
                      failure_duration, &local});
   }

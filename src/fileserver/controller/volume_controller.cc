@@ -28,6 +28,11 @@ Decision VolumeController::step(const Event& event, const Observation& observati
   return Transition(*this, observation).run(event);
 }
 
+Duration VolumeController::get_failure_duration(const std::string& server, TimePoint now) const {
+  const bool is_attempted = fill_history_.get_server() == server && !is_running(Lane::kTransfer);
+  return is_attempted ? fill_history_.get_failure_duration(now) : 0s;
+}
+
 Decision VolumeController::Transition::run(const Event& event) && {
   std::visit([this](const auto& alternative) { handle_event(alternative); }, event);
   if (observation_.confirmation_time != TimePoint{}) {

@@ -26,7 +26,8 @@ class VolumeController {
 
   const Role& get_role() const { return role_; }
   bool is_running(Lane lane) const { return lanes_[std::to_underlying(lane)].is_running; }
-  const FillHistory& get_fill_history() const { return fill_history_; }
+  // See FillHistory. Zero while a transfer runs, or if none to `server` has been attempted.
+  Duration get_failure_duration(const std::string& server, TimePoint now) const;
 
  private:
   class Transition;

@@ -2,7 +2,6 @@
 
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
-#include "location_client/copy_space.h"
 #include "rpc/method.h"
 
 namespace cellfs::location {
@@ -11,8 +10,6 @@ namespace {
 constexpr Duration kSilenceTimeout = 2500ms;
 constexpr Duration kMaxStopDuration = 5s;
 constexpr Duration kMaxRebuildDelay = 15s;
-constexpr Duration kFullCopyDuration = 10s;  // Of a volume of the mean size.
-constexpr int kFillConcurrency = 4;
 constexpr uint64_t kReplicatedVolumeCount = 10;
 
 size_t count_current_replicas(const pb::VolumeEntry& entry) {
@@ -61,6 +58,7 @@ SimulatedCell::SimulatedCell(Options options) : options_(options), random_(optio
     }
     store_volume(database_, std::move(entry));
     server.copies.insert(id);
+    get_host(server, id).is_read_write = true;
     sizes_[id] = 1 + random_() % (2 * kVolumeBytes);
   }
   pb::SetStandbyDefault::Request request;
@@ -78,9 +76,7 @@ void SimulatedCell::register_server(const Server& server) {
   entry.set_name(server.name);
   entry.set_zone(server.name.substr(0, 1));
   entry.set_is_stopping(server.is_stopping);
-  pb::StoreEntry& store = *entry.add_stores();
-  store.set_store_id(server.store_id);
-  store.set_capacity_bytes(options_.capacity_bytes);
+  *entry.add_stores() = make_store_entry(server);
   write<pb::RegisterServer>(request, server.name);
 }
 
@@ -106,6 +102,7 @@ void SimulatedCell::start_server(size_t index, bool has_empty_disk) {
     server.copies.clear();
     server.store_id += servers_.size();
   }
+  restart_controllers(server);
   server.is_stopping = false;
   server.change_time = now_;
   register_server(server);
@@ -153,8 +150,9 @@ bool SimulatedCell::run_until_protected(Duration timeout) {
 void SimulatedCell::run_tick() {
   now_ += kTick;
   reports_.clear();
+  copying_counts_.clear();
   for (uint64_t id = 1; id <= options_.volume_count; ++id) {
-    run_volume(*database_.volumes.find_by_id(id));
+    run_volume(id);
     run_replicas(*database_.volumes.find_by_id(id));
     check_rebuild_delay(*database_.volumes.find_by_id(id));
   }
@@ -164,89 +162,32 @@ void SimulatedCell::run_tick() {
         (count_primaries(index) == 0 || now_ >= server.change_time + kMaxStopDuration)) {
       kill_server(index);
     }
-    if (!server.is_up) continue;
-    std::erase_if(server.copies, [&](uint64_t id) {
-      const pb::VolumeEntry& entry = *database_.volumes.find_by_id(id);
-      return entry.server() != server.name && entry.standby().server() != server.name &&
-             entry.former_standby().server() != server.name &&
-             entry.next_standby_server() != server.name;
-    });
-    send_report(server);
+    if (server.is_up) send_report(server);
   }
   run_planner();
 }
 
-void SimulatedCell::propose_change(const pb::VolumeEntry& entry, const Server& caller,
-                                   pb::StandbyChange change) {
+pb::StoreEntry SimulatedCell::make_store_entry(const Server& server) const {
+  pb::StoreEntry store;
+  store.set_store_id(server.store_id);
+  store.set_capacity_bytes(options_.capacity_bytes);
+  return store;
+}
+
+void SimulatedCell::propose_change(const Server& caller, pb::StandbyProposal proposal) {
+  *proposal.mutable_primary_store() = make_store_entry(caller);
   pb::ProposeStandbyChanges::Request request;
-  pb::StandbyProposal& proposal = *request.add_proposals();
-  proposal.set_volume_id(entry.id());
-  proposal.set_expected_term(entry.standby_term());
-  proposal.set_expects_in_sync(entry.standby().is_in_sync());
-  proposal.set_change(change);
-  proposal.set_next_standby_server(entry.next_standby_server());
-  for (const auto& [store, server] :
-       {std::pair(proposal.mutable_primary_store(), entry.server()),
-        std::pair(proposal.mutable_standby_store(), entry.standby().server())}) {
-    store->set_store_id(get_server(server).store_id);
-    store->set_capacity_bytes(options_.capacity_bytes);
-  }
+  *request.add_proposals() = std::move(proposal);
   write<pb::ProposeStandbyChanges>(request, caller.name);
 }
 
-// Takes a copy, because its proposals change the stored entry.
-void SimulatedCell::run_volume(pb::VolumeEntry entry) {
-  if (!entry.has_standby()) return;
-  const Server& primary = get_server(entry.server());
-  Server& standby = get_server(entry.standby().server());
-  if (!entry.standby().is_in_sync()) {
-    if (primary.is_up && advance_fill(entry, standby))
-      propose_change(entry, primary, pb::STANDBY_CHANGE_IN_SYNC);
-  } else if (!primary.is_up) {
-    if (standby.is_up) propose_change(entry, standby, pb::STANDBY_CHANGE_PROMOTE);
-  } else if (!standby.is_up || standby.is_stopping ||
-             primary.unreachable_peers.contains(standby.name)) {
-    propose_change(entry, primary, pb::STANDBY_CHANGE_EVICT);
-  } else if (entry.has_job() && primary.fails_handovers) {
-    pb::ReportProgress::Request request;
-    pb::JobCompletion& completion = *request.add_completions();
-    completion.set_volume_id(entry.id());
-    completion.set_job_id(entry.job().id());
-    completion.mutable_error()->set_message("the volume is claimed");
-    write<pb::ReportProgress>(request, primary.name);
-  } else if (entry.has_job()) {
-    propose_change(entry, primary, pb::STANDBY_CHANGE_PROMOTE);
-  } else if (!entry.next_standby_server().empty() &&
-             advance_fill(entry, get_server(entry.next_standby_server()))) {
-    propose_change(entry, primary, pb::STANDBY_CHANGE_SWITCH);
-  }
-}
-
-// Returns whether `target` has the copy.
-bool SimulatedCell::advance_fill(const pb::VolumeEntry& entry, Server& target) {
-  const uint64_t size = sizes_.at(entry.id());
-  Fill& fill = fills_[entry.id()];
-  if (fill.target != target.name) fill = {target.name};
-  pb::ReportLoad::Request& report = reports_[entry.server()];
-  const auto active_count = std::ranges::count(report.fills(), 0U, &pb::FillReport::failure_ms);
-  const bool has_copy = target.copies.contains(entry.id());
-  const bool can_fill = target.is_up && !target.is_stopping &&
-                        !get_server(entry.server()).unreachable_peers.contains(target.name) &&
-                        (has_copy || client::has_space_for_copy(options_.capacity_bytes,
-                                                                compute_used_bytes(target), size));
-  fill.failure_duration = can_fill ? 0s : fill.failure_duration + kTick;
-  if (can_fill && active_count < kFillConcurrency) fill.progress += kTick;
-  if (can_fill && (has_copy || fill.progress >= kFullCopyDuration * size / kVolumeBytes)) {
-    full_copy_count_ += target.copies.insert(entry.id()).second ? 1 : 0;
-    fills_.erase(entry.id());
-    return true;
-  }
-  pb::FillReport& item = *report.add_fills();
-  item.set_volume_id(entry.id());
-  item.set_stored_bytes(size);
-  item.set_target_server(target.name);
-  item.set_failure_ms(to_milliseconds(fill.failure_duration));
-  return false;
+void SimulatedCell::fail_handover(const pb::VolumeEntry& entry) {
+  pb::ReportProgress::Request request;
+  pb::JobCompletion& completion = *request.add_completions();
+  completion.set_volume_id(entry.id());
+  completion.set_job_id(entry.job().id());
+  completion.mutable_error()->set_message("the volume is claimed");
+  write<pb::ReportProgress>(request, auto(entry.server()));
 }
 
 void SimulatedCell::run_replicas(const pb::VolumeEntry& entry) {
@@ -359,7 +300,9 @@ void SimulatedCell::check_rebuild_delay(const pb::VolumeEntry& entry) {
            compute_used_bytes(server) < options_.capacity_bytes / 3;
   });
   Duration& delay = rebuild_delays_[entry.id()];
-  const bool is_due = !standby.is_up && !standby.is_stopping && has_target &&
+  // A restarted primary must first compare its copy with that standby.
+  const bool awaits_comparison = get_host(get_server(entry.server()), entry.id()).paired_term != 0;
+  const bool is_due = !awaits_comparison && !standby.is_up && !standby.is_stopping && has_target &&
                       is_healthy(get_server(entry.server())) && !has_commit_faults_;
   delay = is_due ? std::min(delay + kTick, now_ - standby.change_time) : 0s;
   if (delay > kMaxRebuildDelay) violations_.insert("a rebuild starts late");

@@ -1,14 +1,17 @@
-// The real database and planner, with modelled file servers. It checks each committed plan.
+// The real database, planner and volume controllers, with modelled disks and links. It checks each
+// committed plan. fileserver/standby_simulation_test.cc checks the contents of the copies.
 #pragma once
 
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <random>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "fileserver/controller/volume_controller.h"
 #include "location/planner/health_tracker.h"
 #include "location/planner/planner.h"
 #include "proto/standby.pb.h"
@@ -74,10 +77,23 @@ class SimulatedCell {
   const std::set<std::string>& get_violations() const { return violations_; }
 
  private:
-  struct Fill {
-    std::string target;
-    Duration progress{};
-    Duration failure_duration{};
+  // One server's part of one volume.
+  struct Host {
+    // What a restart loses.
+    struct Process {
+      explicit Process(std::string_view server) : controller(server) {}
+
+      fileserver::VolumeController controller;
+      // The other end of the mirror. It expires when that server restarts.
+      std::weak_ptr<const Process> peer = {};
+      std::string mirror_server = {};  // Empty without a mirror.
+      std::optional<fileserver::Action> transfer = {};
+      Duration transfer_progress{};
+    };
+
+    std::shared_ptr<Process> process;
+    bool is_read_write = false;  // The copy, if Server::copies has one.
+    uint64_t paired_term = 0;
   };
 
   struct Member {
@@ -91,17 +107,29 @@ class SimulatedCell {
   Server& get_server(const std::string& name) { return servers_.at(std::stoul(name.substr(1))); }
   bool is_silent(const Server& server) const;
   void register_server(const Server& server);
-  void propose_change(const pb::VolumeEntry& entry, const Server& caller, pb::StandbyChange change);
   void run_tick();
-  void run_volume(pb::VolumeEntry entry);
   void run_replicas(const pb::VolumeEntry& entry);
-  bool advance_fill(const pb::VolumeEntry& entry, Server& target);
   void send_report(const Server& server);
   void run_planner();
   void commit_plan(const pb::ApplyPlan::Request& request);
   void check_step(const pb::VolumeEntry& before, const pb::VolumeEntry& after);
   void check_planned_stop(const pb::PlanStep& step);
   void check_rebuild_delay(const pb::VolumeEntry& entry);
+
+  // simulated_controllers.cc.
+  Host& get_host(const Server& server, uint64_t id);
+  void restart_controllers(const Server& server);
+  void run_volume(uint64_t id);
+  bool can_reach(const Server& server, const std::string& peer);
+  fileserver::Observation observe_volume(const Server& server, const pb::VolumeEntry& entry);
+  bool deliver_event(Server& server, uint64_t id, const fileserver::Event& event);
+  Result<fileserver::PeerReply> run_action(Server& server, uint64_t id,
+                                           const fileserver::Action& action);
+  void advance_transfer(Server& server, uint64_t id);
+  void report_fill(const Server& server, const pb::VolumeEntry& entry);
+  void propose_change(const Server& caller, pb::StandbyProposal proposal);
+  void fail_handover(const pb::VolumeEntry& entry);
+  pb::StoreEntry make_store_entry(const Server& server) const;
 
   Options options_;
   std::mt19937 random_;
@@ -110,7 +138,8 @@ class SimulatedCell {
   uint64_t request_count_ = 0;
   std::vector<Server> servers_;
   std::map<uint64_t, uint64_t> sizes_;
-  std::map<uint64_t, Fill> fills_;
+  std::map<std::pair<uint64_t, const Server*>, Host> hosts_;  // By volume ID.
+  std::map<std::string, int> copying_counts_;                 // In this tick, by primary.
   std::map<std::string, pb::ReportLoad::Request> reports_;
   std::map<uint64_t, Duration> rebuild_delays_;
   LoadTable loads_;
