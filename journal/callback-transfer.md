@@ -21,6 +21,16 @@ unavailable, writers of that server's other volumes can wait up to 5 s for this 
 
 **A planned stop** no longer recalls the callbacks of sessions that have required one. Their lease records pass to the next process, which waits for their check-in as after a crash.
 
+**Measured.** One mount appends and syncs in a loop, and another copies each byte, through six moves on loopback. One run each on a busy machine, with the new mount in all:
+
+| Source, target | Duration of a move | Longest append | Copies that returned 0 |
+|---|--:|--:|--:|
+| Both new | 0.06 to 0.12 s; the first 0.64 s | 7 to 16 ms; in the first 559 ms | 0 of 4,158 |
+| New, 0.5.0 | 5.0 s | 5.0 s | 5 in three moves |
+| 0.5.0, either | 4.1 to 4.6 s | 4.0 s | Up to 4,945 in one move |
+
+So the servers should be upgraded before the mounts: a new mount waits in vain for the callback that an old server has withdrawn. The first move's delay was not examined.
+
 **Wrong guess.** The known issue blamed the new server alone. The source acknowledged such appends too, during its rounds after the withdrawal.
 
 ## The former size in an outage: built and rejected

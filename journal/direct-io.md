@@ -78,7 +78,7 @@ Read in Debian's 6.1.197 and 6.12.124, and in the upstream patch for splice.
 and most of the known issues. So the former end of file is a real loss against 0.4.1, which we accept for rule 2.
 
 The end of a move has the same gap, for up to 250 ms, because the new server starts without callbacks. I first listed it as the kernel's limit. The independent test of the mount rejected that:
-across 8 moves, 211 of 1,417 copies that started after an acknowledged append returned 0. It is an open bug. The new server should wait for the mounts that had callbacks, as it does after a restart.
+across 8 moves, 211 of 1,417 copies that started after an acknowledged append returned 0. The new server [now waits](callback-transfer.md) for the mounts that had callbacks.
 
 Failing a READ whose size the kernel would ignore was rejected by reasoning: the daemon cannot tell read-ahead from a page fault's own READ, whose failure is `SIGBUS`.
 
@@ -92,7 +92,7 @@ Failing a READ whose size the kernel would ignore was rejected by reasoning: the
 | An untraced process's `fcntl` lock outlasts its `close` | Gone: every `close` sends FLUSH. So it also waits while the daemon is frozen |
 | One call of over 256 pages | Withdrawn. The kernel marks no last part, so only the caller's memory showed it. Two NFS 4.2 mounts kept 111 of 200 plain `O_APPEND` records |
 | Zeros from `sendfile` while the size changes | A limit of the kernels in the third row above |
-| A synchronous append that the network delays beyond its timeout | Open |
+| A synchronous append that the network delays beyond its timeout | [Fixed later](bugs/abandoned-writes.md) |
 
 ## A delegation of a whole volume: not built
 

@@ -10,10 +10,10 @@ It read the code for unlucky orders of events and forced each on the real progra
 | After a rollback of the database to before a failover, the former primary took the promoted standby's "no such term" as proof that it was current, and served old data | Read, then forced by cutting the promoted server from the members | Fixed |
 | A proposal with the vouch generation 0 lacked that field, so a member of 0.4.1 could accept what a newer one rejected | Read only | Fixed |
 | A primary that was behind a standby of 0.4.1 never repeated its comparison | Read only | Fixed |
-| A restore [added directories with revoked access](bugs/restore-adds-revoked-access.md), and a killed one dropped mount points silently | Forced by pausing the location server, or the release's only server | Fixed, except for a killed `restore-files` |
+| A restore [added directories with revoked access](bugs/restore-adds-revoked-access.md), and a killed one dropped mount points silently | Forced by pausing the location server, or the release's only server | Fixed; a killed `restore-files` [later](restores-and-releases.md) |
 | Without `announces_promotions`, a primary of 0.4.1 used the older switchover. If the standby could not reach it, its other standbys were evicted | An existing test on mixed releases | No data is lost |
-| A standby takes over although the rolled-back database has lost its eviction | Forced with the primary down | Known issue |
-| A rollback to before a server's registration reuses its volumes' IDs, and `status` is healthy | Forced with that server down | Known issue |
+| A standby takes over although the rolled-back database has lost its eviction | Forced with the primary down | [Fixed later](rollback-evidence.md) |
+| A rollback to before a server's registration reuses its volumes' IDs, and `status` is healthy | Forced with that server down | [Fixed later](rollback-evidence.md) |
 
 ## Which losses are assumptions
 
@@ -27,7 +27,7 @@ The test is whether any disk or machine holds evidence.
 | Two of five members are rolled back, two are outdated, and the intact one is down | **Not an assumption.** Its log has the change, and it refuses to start when it returns. With three members, the two wait for it and nothing is lost |
 | The last two finds | **Not assumptions.** A stopped file server has the evidence |
 
-These three stay open, because each remedy costs something after every power cut, when nothing is lost:
+These three first stayed open, because each remedy costs something after every power cut, when nothing is lost:
 
 | Remedy | Cost |
 |---|---|

@@ -8,13 +8,13 @@ programs, and then recorded clients under random faults. All runs used Linux 7.3
 | Order of events | Result | Found by | Now |
 |---|---|---|---|
 | A machine freezes for 20 s during a checkpoint or the last `close` of SQLite | A malformed database, or 200 rows lost | Reading | [Fixed](bugs/stale-sqlite-process-undoes-commits.md) |
-| The same during a read transaction | A snapshot with newer pages, and no error | One "file is not a database" in the record | Fixed, except with `mmap_size` |
+| The same during a read transaction | A snapshot with newer pages, and no error | One "file is not a database" in the record | Fixed; with `mmap_size` [later](sqlite-recovery.md) |
 | The link fails after the first TLS record of the index's write-back | Rows missing from an index | Reading | Fixed: one call for a purge |
 | The kernel forgets a closed file whose lease is being returned, and it is opened again | The new mapping's stores are refused | Reading | Fixed |
 | A store lands beside the range of a running `copy_file_range` | The kernel discards it | A comment in the kernel | Fixed for targets that are open read-write at the start |
 | Four workers each map a slice of one file and `read` into it; or one program does so in an outage of 21 s | 10 of 64 slices lost on a healthy machine; the read's byte lost | Reading | Such a read gets `EINTR`, with [exceptions](../docs/known-issues.md) |
-| The daemon is killed or cut off between SQLite's store to its index and its unlock | `COMMIT` succeeds, and the other machine overwrites it | The record | Open |
-| An append is acknowledged just after a move | 211 of 1,417 `copy_file_range` calls, across 8 moves, missed it | Reading the list of kernel limits | Open |
+| The daemon is killed or cut off between SQLite's store to its index and its unlock | `COMMIT` succeeds, and the other machine overwrites it | The record | [Fixed later](sqlite-recovery.md) |
+| An append is acknowledged just after a move | 211 of 1,417 `copy_file_range` calls, across 8 moves, missed it | Reading the list of kernel limits | [Fixed later](callback-transfer.md) |
 
 The lost `COMMIT` has no fix in the mount: SQLite makes no call after its commit point whose error it checks. A signal to the process could cover a freeze, but not a killed daemon.
 
