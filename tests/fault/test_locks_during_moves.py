@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from support.known_issues import check_known_issue
 from support.mappings import hold_in_process
 from support.mount import try_lock
 from support.volumes import wait_for_standby
@@ -22,15 +21,17 @@ def hold_lock(path):
         yield
 
 
-@pytest.mark.parametrize("move_interval_s", [0, 3])
+@pytest.mark.parametrize("move_interval_s, has_standby", [(0, False), (3, False), (0, True)])
 def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
-        start_cell, start_mount, move_interval_s):
+        start_cell, start_mount, move_interval_s, has_standby):
     cell = start_cell(file_servers=3, location_servers=1)
     name = cell.create_volume("--server", "file-0")
+    if has_standby:
+        cell.run("volume", "add-standby", name, "file-1")
     for file_name in ("frozen", "live"):
         cell.write_file(f"{name}:/{file_name}", b"")
     frozen, live, contender = (start_mount(cell, name) for _ in range(3))
-    servers = itertools.cycle(["file-1", "file-2", "file-0"])
+    servers = itertools.cycle(["file-1", "file-0"] if has_standby else ["file-1", "file-2", "file-0"])
 
     def is_free(file_name):
         with (contender.path / file_name).open() as file:
@@ -42,29 +43,9 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
             while not is_free("frozen"):
                 assert time.monotonic() < start_time + MOVE_DURATION_S
                 assert not is_free("live")
+                if has_standby:
+                    wait_for_standby(cell, name)
                 cell.run("volume", "move", name, next(servers))
                 time.sleep(move_interval_s)
             assert time.monotonic() > start_time + HOLD_DURATION_S
             assert not is_free("live")
-
-
-@pytest.mark.known_issue("each exchange of roles restarts the hold of a dead client's lock",
-                         is_race=True)
-def test_repeated_moves_to_the_standby_free_the_lock_of_a_frozen_mount(start_cell, start_mount):
-    cell = start_cell(file_servers=2, location_servers=1)
-    name = cell.create_volume("--server", "file-0")
-    cell.run("volume", "add-standby", name, "file-1")
-    cell.write_file(f"{name}:/file", b"")
-    frozen, contender = (start_mount(cell, name) for _ in range(2))
-
-    def is_free():
-        with (contender.path / "file").open() as file:
-            return try_lock(file)
-
-    with hold_in_process(hold_lock, frozen.path / "file"):
-        deadline = time.monotonic() + MOVE_DURATION_S
-        with frozen.freeze():
-            while not is_free():
-                with check_known_issue():
-                    assert time.monotonic() < deadline
-                cell.run("volume", "move", name, wait_for_standby(cell, name)["standby"]["server"])

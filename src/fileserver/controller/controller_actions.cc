@@ -137,7 +137,8 @@ Task<Result<PeerReply>> ControllerHost::run_action(ControlledVolume& volume, Act
       pb::AnnouncePromotion::Request request;
       *request.mutable_volume() = *local.entry;
       request.set_accepts_late_callback_end(true);
-      co_return co_await announce_promotion(local.entry->standby().server(), std::move(request));
+      co_return co_await announce_promotion(volume, local.entry->standby().server(),
+                                            std::move(request));
     }
     default:
       CO_TRY(co_await run_local_action(volume, action));
@@ -159,10 +160,16 @@ Task<Result<>> ControllerHost::run_local_action(ControlledVolume& volume, const 
       co_return {};
     case ActionKind::kPropose:
       co_return co_await propose_change(local, action.proposal);
-    case ActionKind::kActivate:
-      CO_TRY(co_await copies_.activate_copy(local, action.is_current, action.inherits_leases));
+    case ActionKind::kActivate: {
+      auto [term, holders] = std::exchange(volume.inherited_holders, {});
+      pb::DecideMove::Request holds;
+      holds.set_volume_id(std::to_underlying(local.id));
+      if (term == action.term) *holds.mutable_unrenewed_holders() = std::move(holders);
+      CO_TRY(co_await copies_.activate_copy(local, action.is_current, action.inherits_leases,
+                                            std::move(holds)));
       ++failover_count_;
       co_return {};
+    }
     case ActionKind::kDropStandby:
       co_return co_await drop_standby_copy(local);
     default:
@@ -222,8 +229,16 @@ Task<Result<>> ControllerHost::pair_copy(ControlledVolume& volume) {
 void ControllerHost::stop_serving(ControlledVolume& volume) {
   const auto end = std::make_shared<ServiceEnd>(volume.mirrored ? volume.mirrored->term : 0);
   if (volume.mirrored) volume.service_end = end;
+  const std::optional<TimePoint> service_start = context_.table.find_service_start(volume.local.id);
   volume.local.standby_lease_expiry.reset();
   context_.volumes.publish_volume(volume.local);
+  // Without the lease, no holder could renew.
+  if (const auto records = volume.local.switchover_records.lock();
+      records && service_start && volume.mirrored && volume.mirror_link->has_lease()) {
+    const auto holders =
+        context_.files.list_unrenewed_holders(volume.local.id, *records, *service_start);
+    end->unrenewed_holders.Assign(holders.begin(), holders.end());
+  }
   context_.files.break_volume_callbacks(volume.local.id, [this, &volume, end] {
     end->has_ended_callbacks = true;
     context_.loop.post([this, &volume] { volume.stepped.notify_all(context_.loop); });
@@ -329,20 +344,24 @@ Task<> ControllerHost::announce_service_end(ControlledVolume& volume, std::strin
   pb::AnnouncePromotion::Request request;
   *request.mutable_volume() = std::move(entry);
   request.set_has_stopped_serving(true);
+  *request.mutable_unrenewed_holders() = end->unrenewed_holders;
   // After a failure, the new primary waits for the leases to expire.
   if (!is_stop_known && !end->has_ended_callbacks)
-    std::ignore = co_await announce_promotion(server, request);
+    std::ignore = co_await announce_promotion(volume, server, request);
   while (!end->has_ended_callbacks) co_await volume.stepped.wait_until(context_.loop);
   request.set_has_ended_callbacks(true);
-  std::ignore = co_await announce_promotion(std::move(server), std::move(request));
+  std::ignore = co_await announce_promotion(volume, std::move(server), std::move(request));
   --announcement_count_;
 }
 
-Task<Result<PeerReply>> ControllerHost::announce_promotion(std::string server,
+Task<Result<PeerReply>> ControllerHost::announce_promotion(ControlledVolume& volume,
+                                                           std::string server,
                                                            pb::AnnouncePromotion::Request request) {
   CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
   CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::AnnouncePromotion>(
                                       request, Clock::now() + kStandbyLeaseDuration));
+  if (!request.has_stopped_serving())
+    volume.inherited_holders = {request.volume().promoted_term(), reply.unrenewed_holders()};
   co_return PeerReply{.has_ended_callbacks = reply.has_ended_callbacks()};
 }
 

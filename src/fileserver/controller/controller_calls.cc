@@ -72,8 +72,10 @@ ReplyTask<pb::AnnouncePromotion> ControllerHost::handle_announcement(
     co_return make_error(ErrorCode::kNotFound, "volume {} has no such term", promoted.id());
   if (volume->mirrored && caller == volume->mirror_link->get_server())
     deliver_event(*volume, StandbyPromoted{term});
-  if (request.has_stopped_serving() && caller == promoted.standby().server())
+  if (request.has_stopped_serving() && caller == promoted.standby().server()) {
+    volume->inherited_holders = {term, request.unrenewed_holders()};
     deliver_event(*volume, PrimaryStopped{term, request.has_ended_callbacks()});
+  }
   // An entry from before a vouch would miss this server's reports.
   if (const auto entry = volume->local.entry;
       entry && entry->standby_term() == term && entry->standby().is_in_sync() &&
@@ -91,6 +93,7 @@ ReplyTask<pb::AnnouncePromotion> ControllerHost::handle_announcement(
     co_await volume->stepped.wait_until(context_.loop, deadline);
   pb::AnnouncePromotion::Reply reply;
   reply.set_has_ended_callbacks(end->has_ended_callbacks);
+  *reply.mutable_unrenewed_holders() = end->unrenewed_holders;
   if (!reply.has_ended_callbacks() && request.accepts_late_callback_end())
     spawn_task(announce_service_end(*volume, caller, promoted, /*is_stop_known=*/true));
   co_return reply;

@@ -48,11 +48,14 @@ class ControllerHost final : public StandbyControl {
   void discard_standby(VolumeId id, uint64_t term) override;
 
  private:
+  using UnrenewedHolders = google::protobuf::RepeatedPtrField<pb::UnrenewedHolder>;
+
   // When this process stopped serving as the primary of a term.
   struct ServiceEnd {
     uint64_t term = 0;
     TimePoint time = Clock::now();
     std::atomic<bool> has_ended_callbacks = false;
+    UnrenewedHolders unrenewed_holders = {};
     bool is_announcing = false;  // That, once it holds.
   };
 
@@ -75,6 +78,7 @@ class ControllerHost final : public StandbyControl {
     std::shared_ptr<StandbyLink> mirror_link;
     std::shared_ptr<MirroredVolume> mirrored;
     std::shared_ptr<ServiceEnd> service_end;
+    std::pair<uint64_t, UnrenewedHolders> inherited_holders;  // From the primary of that term.
     std::multiset<JobDemand> demands;
   };
 
@@ -110,7 +114,7 @@ class ControllerHost final : public StandbyControl {
   Task<Result<>> drop_standby_copy(LocalVolume& local);
   Task<Result<>> propose_change(LocalVolume& local, pb::StandbyProposal proposal);
   Task<Result<PeerReply>> compare_with_peer(const LocalVolume& local, const Action& action);
-  Task<Result<PeerReply>> announce_promotion(std::string server,
+  Task<Result<PeerReply>> announce_promotion(ControlledVolume& volume, std::string server,
                                              pb::AnnouncePromotion::Request request);
   Task<> announce_service_end(ControlledVolume& volume, std::string server, pb::VolumeEntry entry,
                               bool is_stop_known);

@@ -60,6 +60,11 @@ ReplyTask<pb::DecideMove> send_final_decision(Context& context, const pb::Volume
       decision, Clock::now() + kUnreachableTimeout);
 }
 
+Task<Result<pb::VolumeRecords>> export_records(Context& context, StoredCopy copy) {
+  co_return co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent,
+                                              [&] { return copy.volume->export_records(); });
+}
+
 // Runs until `throttle` is destroyed.
 Task<> pause_writers(Context& context, LocalVolume& local,
                      std::weak_ptr<const WriterThrottle> throttle) {
@@ -116,6 +121,10 @@ class MoveSender {
   // Returns when the standby's term has ended. A promotion also ends the job.
   Task<Result<>> attempt_switchover() {
     CO_TRY(co_await prepare_departure());
+    CO_TRY_ASSIGN(pb::VolumeRecords exported,
+                  co_await run_until_cancelled(export_records(context_, copy_)));
+    const auto records = std::make_shared<const pb::VolumeRecords>(std::move(exported));
+    local_.switchover_records = records;
     // A proposal cannot be withdrawn, and the standby may fail while it waits for a majority.
     const TimePoint start_time = Clock::now();
     while (!co_await context_.standbys->confirm_majority(start_time)) {
@@ -169,10 +178,7 @@ class MoveSender {
     for (const volume::SnapshotPin& pin : unsent_snapshots)
       CO_TRY(co_await send_snapshot(request, pin, deadline));
     if (fencing_number != 0) {
-      CO_TRY_ASSIGN(sealed_records_,
-                    co_await context_.workers.run_work(*copy_.partition, WorkKind::kUrgent, [this] {
-                      return copy_.volume->export_records();
-                    }));
+      CO_TRY_ASSIGN(sealed_records_, co_await export_records(context_, copy_));
       request.set_fencing_number(fencing_number);
       request.set_is_rolled_back(copy_.is_handed_off());
       request.set_last_use_time_ns(get_last_use_time_ns(context_, local_));

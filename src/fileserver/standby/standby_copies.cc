@@ -129,7 +129,7 @@ void StandbyCopies::end_attachment(VolumeId id) {
 }
 
 Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current,
-                                            bool inherits_leases) {
+                                            bool inherits_leases, pb::DecideMove::Request holds) {
   StandbyVolume& standby = volumes_[local.id];
   if (standby.lock.is_exhausted()) co_return make_busy_error(0s, "the copy is being filled");
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
@@ -139,7 +139,8 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current,
       context_, local.standby, grantors_.get_peer_fencing_number() + kMaxClaimCountPerLease));
   if (inherits_leases)
     context_.files.inherit_leases(local.id, get_grantor(local.id).get_service_end(Clock::now()));
-  context_.files.resume_callbacks(local.id);
+  context_.files.resume_callbacks(local.id, /*restarts_holds=*/false);
+  context_.files.inherit_lock_holds(holds);
   local.moved_to.reset();
   co_return co_await context_.volumes.activate_copy(
       local, local.standby, local.read_write,

@@ -31,7 +31,9 @@ class StandbyCopies {
   // The lease under which the volume's primary may be serving.
   LeaseGrantor& get_grantor(VolumeId id);
   // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
-  Task<Result<>> activate_copy(LocalVolume& local, bool is_current, bool inherits_leases);
+  // `holds` is for FileService::inherit_lock_holds.
+  Task<Result<>> activate_copy(LocalVolume& local, bool is_current, bool inherits_leases,
+                               pb::DecideMove::Request holds);
   Task<Result<>> drop_copy(LocalVolume& local);
   // Whether drop_copy would wait for a stalled disk.
   bool has_stalled_copy(const LocalVolume& local);

@@ -75,7 +75,8 @@ struct LocalVolume {
   uint64_t repair_count = 0;              // Rises when a repair starts or ends.
   uint64_t uncertain_handoff_job_id = 0;  // Whose handoff commit had a failed write or sync.
   uint64_t failed_job_id = 0;             // Reported as failed, so it must have no further effect.
-  std::vector<pb::UnrenewedHolder> unrenewed_holders;  // At the last handoff.
+  std::vector<pb::UnrenewedHolder> unrenewed_holders;         // At the last handoff.
+  std::weak_ptr<const pb::VolumeRecords> switchover_records;  // With the locks, shortly before it.
   // A job during which a commit had a failed write or sync, and that commit's partition.
   std::pair<uint64_t, const ServedPartition*> uncertain_commit;
   std::string catch_up_problem;  // Of the read-only copy.
