@@ -85,7 +85,7 @@ class CreditPool {
     PrincipalId user{};
     std::string address;
     size_t member_count = 0;
-    LinkWindow window;
+    LinkWindow window{LinkWindow::Scope::kRoute};
     TimePoint unanswered_probe_time = TimePoint::max();  // The first since a confirmation.
     Lane user_lane;
     Lane maintenance_lane;
@@ -130,11 +130,12 @@ class CreditPool {
   int transferring_user_count_ = 0;
   int64_t waiting_output_bytes_ = 0;
 
-  LinkWindow link_window_;
+  LinkWindow link_window_{LinkWindow::Scope::kLink};
   LinkWindow light_window_{&link_window_};
   TimePoint next_extra_probe_time_;
 
   alignas(64) std::atomic<int64_t> member_count_ = 0;
+  std::atomic<int64_t> speculative_call_count_ = kServerSpeculativeCallCount;  // Less on a slow link.
   std::atomic<bool> is_congested_ = false;
 };
 

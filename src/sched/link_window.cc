@@ -6,20 +6,38 @@
 namespace cellfs::sched {
 namespace {
 
-constexpr auto kMinSlowLinkDelay = kMinWindowBytes / kMinDrainBytesPerSecond * 1s;
 constexpr Duration kMaxSlowLinkDelay = 1s;  // A longer one comes from a paused client.
 constexpr Duration kMaxPastDelay = 60ms;    // So that one stall is soon forgotten.
 constexpr Duration kLowJitter = 1ms;
 constexpr int kDrainRoundCount = 4;
-constexpr int kFastLinkRoundCount = 8;
+constexpr Duration kMaxLocalRoundTrip = 2ms;
 constexpr Duration kSlowLinkDrainDelay = 200ms;
 
 }  // namespace
 
+// A route's delay may be that of a client which lacks CPU time, so its minimum is fixed.
+int64_t LinkWindow::get_min_size() const {
+  if (scope_ == Scope::kRoute) return kMinWindowBytes;
+  return std::min(main_window_ != nullptr ? kMinLightWindowBytes : kMinWindowBytes,
+                  get_capacity().get_byte_count());
+}
+
+// The bound keeps a distant client's jitter from allowing a queue for local ones.
+Duration LinkWindow::get_path_jitter(Duration base_round_trip) const {
+  return std::clamp<Duration>(4 * (base_round_trip - kMaxLocalRoundTrip), 0s, idle_delay_);
+}
+
+bool LinkWindow::is_congested(const DelaySample& sample) const {
+  const Duration jitter = std::max(jitter_, get_path_jitter(sample.base_round_trip));
+  return sample.delay > kCongestionDelay + 2 * jitter;
+}
+
 int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
   // The drain would overfill a link that is slower than it, so until the link has proved
-  // faster, it begins only once confirmations have stopped.
-  const Duration drain_delay = fast_round_count_ == kFastLinkRoundCount ? 0s : kSlowLinkDrainDelay;
+  // faster, it begins only once confirmations have stopped. The capacity also counts the expected
+  // cost of calls, which can double it.
+  const bool is_fast = get_capacity().get_bytes_per_second() >= 2 * kMinDrainBytesPerSecond;
+  const Duration drain_delay = is_fast ? 0s : kSlowLinkDrainDelay;
   const TimePoint drain_time =
       std::max({confirmation_time_, sample_time_ + drain_delay, fill_time_ + drain_delay});
   const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - std::min(drain_time, now));
@@ -46,13 +64,15 @@ bool LinkWindow::needs_probe(TimePoint now) const {
 // The bytes of a full window can reach the link a round late, and most samples of a round were sent
 // in the round before it. With fewer nearly empty rounds, the window's own queue counts as jitter.
 void LinkWindow::update_jitter(Duration base_round_trip) {
-  const bool is_nearly_empty = 2 * round_peak_size_ <= min_size_;
+  const bool is_nearly_empty = 2 * round_peak_size_ <= get_min_size();
   empty_round_count_ = is_nearly_empty ? std::min(empty_round_count_ + 1, kDrainRoundCount) : 0;
   if (empty_round_count_ == kDrainRoundCount) {
-    // The first bound keeps one long stall from allowing a long queue.
-    jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / 8;
+    // The first bound keeps one long stall from allowing a long queue. Drains are rare, so each
+    // counts more.
+    jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / (is_draining() ? 4 : 8);
     // The queue of speculative calls looks like jitter.
     jitter_ = std::min(jitter_, kCongestionDelay);
+    idle_delay_ += (delay_ - idle_delay_) / 2;
     delayed_round_count_ = 0;
   } else if (delay_ > std::max(kLowJitter, base_round_trip / 2)) {
     ++delayed_round_count_;
@@ -70,29 +90,36 @@ void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample
   if (sample.send_time < round_start_time_) return;
   past_delay_ = std::min(std::max(delay_, past_delay_ * 3 / 4), kMaxPastDelay);
   delay_ = std::exchange(round_delay_sum_, 0s) / std::exchange(round_sample_count_, 0);
-  count_fast_rounds();
+  if (main_window_ == nullptr) update_capacity(now);
   if (!is_draining()) resize(sample.base_round_trip);
-  if (jitter_source_ == nullptr) update_jitter(sample.base_round_trip);
+  if (main_window_ == nullptr) update_jitter(sample.base_round_trip);
   round_start_time_ = now;
   round_peak_size_ = position_ - confirmed_position_;
 }
 
-void LinkWindow::count_fast_rounds() {
-  if (size_ == min_size_ && delay_ > kMinSlowLinkDelay && delay_ < kMaxSlowLinkDelay) {
-    fast_round_count_ = 0;
-  } else if (2 * round_peak_size_ >= min_size_) {
-    fast_round_count_ = std::min(fast_round_count_ + 1, kFastLinkRoundCount);
-  }
+void LinkWindow::update_capacity(TimePoint now) {
+  if (is_draining() || 2 * round_peak_size_ <= get_min_size() || delay_ >= kMaxSlowLinkDelay)
+    return;
+  const auto is_slow = [&] {
+    return capacity_.is_measured() && capacity_.get_byte_count() < kMinWindowBytes;
+  };
+  const bool was_slow = is_slow();
+  capacity_.record_round(round_peak_size_, delay_ - idle_delay_,
+                         now - round_start_time_);
+  // Only a drain tells a slow link from one with jitter.
+  if (is_slow() && !was_slow && delay_ > kCongestionDelay)
+    delayed_round_count_ = kJitterIntervalInRounds;
 }
 
 void LinkWindow::resize(Duration base_round_trip) {
-  const Duration jitter = (jitter_source_ != nullptr ? jitter_source_ : this)->jitter_;
+  const Duration jitter = get_main_window().jitter_;
   // Low jitter is mostly the queue of the light users' own bursts, so it gets little margin.
   const Duration allowed_delay =
       is_tolerant_ ? kTolerantDelayFactor * (kLowJitter + jitter)
                    : kTargetLinkDelay + std::max(jitter / 2, 3 * jitter - 2 * kLowJitter);
   // Over a long path, grants leave in bursts, which delay each other.
-  const Duration target_delay = std::max(allowed_delay, base_round_trip / 2);
+  const Duration target_delay = std::max(
+      allowed_delay, base_round_trip / 2 + 2 * get_main_window().get_path_jitter(base_round_trip));
   // The factor that would bring the delay to its target. A change shows one round late, so each
   // round makes half of it.
   const double ratio =
@@ -107,7 +134,12 @@ void LinkWindow::resize(Duration base_round_trip) {
     const double headroom = 1 - to_seconds(delay) / to_seconds(target_delay);
     size *= 1 + kWindowGrowth * headroom * headroom;
   }
-  size_ = std::clamp(static_cast<int64_t>(size), min_size_, kMaxWindowBytes);
+  // A slow link has rounds without a queue, from which the window would grow far beyond it.
+  if (scope_ == Scope::kLink) {
+    const Duration duration = std::max(base_round_trip + target_delay, kCongestionDelay);
+    size = std::min(size, get_capacity().get_bytes_per_second() * to_seconds(duration));
+  }
+  size_ = std::clamp(static_cast<int64_t>(size), get_min_size(), kMaxWindowBytes);
 }
 
 }  // namespace cellfs::sched

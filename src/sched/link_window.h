@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sched/parameters.h"
+#include "sched/link_capacity.h"
 
 namespace cellfs::sched {
 
@@ -15,13 +15,14 @@ struct DelaySample {
 // queue's delay. The queue is first in, first out, so a probe that returns on any connection
 // confirms all bytes that were issued before it. Slow and distant clients therefore neither hold
 // the window nor shrink it. Delay that remains when the window is nearly empty is jitter, and does
-// not shrink it either. Not thread-safe.
+// not shrink it either. On a slow link, the capacity overrides the minimum size. Not thread-safe.
 class LinkWindow {
  public:
-  LinkWindow() = default;
+  enum class Scope : uint8_t { kLink, kRoute };
+
+  explicit LinkWindow(Scope scope) : scope_(scope) {}
   // The light users' window on the link of `main_window`. It is larger, and never drains.
-  explicit LinkWindow(const LinkWindow* main_window)
-      : jitter_source_(main_window), min_size_(kMinLightWindowBytes), is_tolerant_(true) {}
+  explicit LinkWindow(const LinkWindow* main_window) : main_window_(main_window), is_tolerant_(true) {}
 
   // A tolerant window has the light users' target delay.
   void set_tolerant(bool is_tolerant) { is_tolerant_ = is_tolerant; }
@@ -32,9 +33,12 @@ class LinkWindow {
   bool is_open(TimePoint now) const { return get_free_size(now) > 0; }
   TimePoint get_sample_time() const { return sample_time_; }  // Of the last confirmation.
   TimePoint get_confirmed_send_time() const { return confirmed_send_time_; }
-  int64_t get_size() const { return is_draining() ? min_size_ / 4 : size_; }
+  int64_t get_size() const { return is_draining() ? get_min_size() / 4 : size_; }
   Duration get_delay() const { return delay_; }  // The mean of the last round trip.
   Duration get_jitter() const { return jitter_; }
+  const LinkCapacity& get_capacity() const { return get_main_window().capacity_; }
+  // Whether `sample` has waited in a queue that neither grants nor jitter explain.
+  bool is_congested(const DelaySample& sample) const;
   void record_issue(int64_t size, TimePoint now);
 
   bool needs_probe(TimePoint now) const;
@@ -50,21 +54,27 @@ class LinkWindow {
  private:
   // A window that stays full drains now and then, to measure the jitter.
   bool is_draining() const { return delayed_round_count_ >= kJitterIntervalInRounds; }
+  const LinkWindow& get_main_window() const {
+    return main_window_ != nullptr ? *main_window_ : *this;
+  }
+  int64_t get_min_size() const;
   void update_jitter(Duration base_round_trip);
+  Duration get_path_jitter(Duration base_round_trip) const;
   int64_t get_confirmed_position(TimePoint now) const;
   void advance_confirmed_position(int64_t position, TimePoint now);
-  void count_fast_rounds();
+  void update_capacity(TimePoint now);
   void resize(Duration base_round_trip);
 
-  const LinkWindow* jitter_source_ = nullptr;
-  int64_t min_size_ = kMinWindowBytes;
+  const LinkWindow* main_window_ = nullptr;  // Measures the jitter and the capacity for this one.
+  Scope scope_ = Scope::kLink;
   bool is_tolerant_ = false;
-  int64_t size_ = min_size_;
+  LinkCapacity capacity_;
+  int64_t size_ = get_min_size();
   Duration delay_{0};
-  Duration past_delay_{0};    // The decaying maximum of the earlier rounds.
-  int fast_round_count_ = 0;  // Rounds under load since the link was last slower than the drain.
+  Duration past_delay_{0};  // The decaying maximum of the earlier rounds.
 
   Duration jitter_{0};
+  Duration idle_delay_{0};       // Follows the same rounds, but faster and without a bound.
   int empty_round_count_ = 0;    // Consecutive rounds in which the window was nearly empty.
   int delayed_round_count_ = 0;  // Since the jitter was measured.
 

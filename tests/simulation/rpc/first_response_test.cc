@@ -1,6 +1,4 @@
-// P5 after bursts and on slow links. docs/internals/guarantees.md lists the known violations.
-#include <gtest/gtest-spi.h>
-
+// P5 after bursts and on slow links. docs/internals/guarantees.md has its assumptions.
 #include "simulation/rpc/overload_model.h"
 #include "support/testing.h"
 
@@ -27,24 +25,12 @@ ClientGroupModel make_readers(int client_count) {
           .reply_bytes = kMiB};
 }
 
-Duration find_max_first_response(const LinkModel& link, std::vector<ClientGroupModel> groups,
-                                 Duration duration) {
+void check_first_responses(const LinkModel& link, std::vector<ClientGroupModel> groups,
+                           Duration duration) {
   groups.insert(groups.begin(), kLightUsers);
   const std::vector<GroupResult> results = simulate_overload(link, groups, duration);
   EXPECT_GT(results[0].calls_per_second, 0);
-  return std::ranges::max(results, {}, &GroupResult::max_first_response).max_first_response;
-}
-
-void check_first_responses(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
-                           Duration duration) {
-  EXPECT_LT(find_max_first_response(link, groups, duration), 200ms);
-}
-
-// An expected failure, which fails once P5 holds.
-void check_known_violation(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
-                           Duration duration) {
-  const Duration max_first_response = find_max_first_response(link, groups, duration);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_first_response, 200ms), "max_first_response");
+  for (const GroupResult& result : results) EXPECT_LT(result.max_first_response, 200ms);
 }
 
 TEST(FirstResponseTest, IdleClientsWriteAtOnce) {
@@ -52,44 +38,48 @@ TEST(FirstResponseTest, IdleClientsWriteAtOnce) {
     check_first_responses(kGigabit, {make_write_burst(client_count)}, 1500ms);
 }
 
-TEST(FirstResponseTest, ReadersFillALinkOf20Megabits) {
-  for (const int client_count : {1, 10, 50})
-    check_first_responses({.bytes_per_second = 2.5e6}, {make_readers(client_count)}, 20s);
+TEST(FirstResponseTest, ReadersFillASlowLink) {
+  for (const double megabits_per_second : {2, 5, 10, 20}) {
+    const LinkModel link{.bytes_per_second = megabits_per_second * 125e3};
+    for (const int client_count : {1, 10, 50}) {
+      SCOPED_TRACE(fmt::format("{} readers at {} Mbit/s", client_count, megabits_per_second));
+      ClientGroupModel readers = make_readers(client_count);
+      check_first_responses(link, {readers}, 20s);
+      // The expected replies of granted calls make some rounds look fast.
+      readers.calls_per_second = 500;
+      readers.reply_bytes = 8000;
+      check_first_responses(link, {readers}, 20s);
+    }
+  }
 }
 
-TEST(FirstResponseTest, ReadersFillALinkOf10Megabits) {
-  for (const int client_count : {1, 10, 50})
-    check_first_responses({.bytes_per_second = 1.25e6}, {make_readers(client_count)}, 20s);
+// The documented bounds of the traffic that no server can withhold.
+TEST(FirstResponseTest, IdleClientsCallAtOnce) {
+  const auto make_burst = [](int client_count, size_t call_count, size_t request_bytes) {
+    return ClientGroupModel{.client_count = client_count,
+                            .calls_per_second = 1000.0 * client_count,
+                            .max_pending_call_count = call_count,
+                            .request_bytes = request_bytes,
+                            .end_time = 10ms};
+  };
+  const LinkModel packet_limited{.packets_per_second = 150'000};
+  check_first_responses(packet_limited, {make_burst(6000, 1, 100)}, 1s);
+  check_first_responses(packet_limited, {make_burst(1800, 8, 100)}, 1s);
+  check_first_responses(kGigabit, {make_burst(9000, 8, kKiB)}, 1s);
 }
 
-TEST(FirstResponseTest, ReadersFillALinkOf5Megabits) {
-  check_first_responses({.bytes_per_second = 0.625e6}, {make_readers(10)}, 20s);
-}
-
-TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf2Megabits) {
-  check_known_violation({.bytes_per_second = 0.25e6}, {make_readers(10)}, 20s);
-}
-
-TEST(FirstResponseKnownIssueTest, ThousandsOfIdleClientsCallAtOnce) {
-  check_known_violation({.packets_per_second = 150'000},
-                        {{.client_count = 9000, .calls_per_second = 110'000}}, 1s);
-}
-
-TEST(FirstResponseKnownIssueTest, WritersIgnoreCredits) {
-  ClientGroupModel writers = make_write_burst(2000);
-  writers.ignores_credits = true;
-  check_known_violation(kGigabit, {writers}, 1500ms);
-}
-
-// An expected failure. Without jitter, the reader gets 5.3 MB/s.
-TEST(ThroughputKnownIssueTest, ReaderUsesALongLinkWithJitter) {
-  const LinkModel link{.bytes_per_second = 6.25e6, .jitter = 15ms};
-  ClientGroupModel reader = make_readers(1);
-  reader.round_trip = 60ms;
-  const GroupResult result = simulate_overload(link, {reader}, 20s)[0];
-  EXPECT_GT(result.bytes_per_second, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.bytes_per_second, link.bytes_per_second / 4),
-                          "bytes_per_second");
+TEST(ThroughputTest, ReadersUseALongLinkWithJitter) {
+  for (const Duration round_trip : {20ms, 60ms}) {
+    for (const Duration jitter : {5ms, 15ms, 25ms}) {
+      for (const int client_count : {1, 4}) {
+        const LinkModel link{.bytes_per_second = 6.25e6, .jitter = jitter};
+        ClientGroupModel readers = make_readers(client_count);
+        readers.round_trip = round_trip;
+        EXPECT_GT(simulate_overload(link, {readers}, 20s)[0].bytes_per_second,
+                  link.bytes_per_second / 2);
+      }
+    }
+  }
 }
 
 TEST(FirstResponseTest, UploadWaitsAmongThousandsOfReaders) {

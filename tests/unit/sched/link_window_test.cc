@@ -7,7 +7,7 @@ namespace {
 
 TEST(LinkWindowTest, IgnoresAProbeThatWasOvertaken) {
   const TimePoint now(1h);
-  LinkWindow window;
+  LinkWindow window(LinkWindow::Scope::kLink);
   window.record_confirmation(0, {now - 1ms, 1ms, 0s}, now);
   window.record_confirmation(0, {now - 1s, 1ms, 999ms}, now);
   window.record_confirmation(0, {now, 1ms, 0s}, now + 1ms);
@@ -15,7 +15,7 @@ TEST(LinkWindowTest, IgnoresAProbeThatWasOvertaken) {
 }
 
 TEST(LinkWindowTest, QueueOfSpeculativeCallsIsNotAllJitter) {
-  LinkWindow window;
+  LinkWindow window(LinkWindow::Scope::kLink);
   for (TimePoint now(1h); now < TimePoint(1h + 1min); now += 200ms)
     window.record_confirmation(0, {now - 200ms, 1ms, 199ms}, now);
   EXPECT_LE(window.get_jitter(), kCongestionDelay);
