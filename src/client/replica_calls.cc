@@ -212,7 +212,7 @@ class ReplicaCall : public Waiter {
     const Attempt copy = copies_[index];
     update_link_state(*copy.server);
     if (payload && payload->size() > kMaxSmallReplyBytes) {
-      copy.server->health.record_large_reply(copy.send_time);
+      copy.server->health.record_large_reply(copy.send_time, payload->size());
       if (result_ && now - copy.send_time > kRerouteDelay)
         copy.server->health.load.record_wasted_reply(now, client_.random);
     } else if (payload && !copy.server->health.load.is_congested(now)) {

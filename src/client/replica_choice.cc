@@ -16,6 +16,11 @@ constexpr Duration kMaxBulkHedgeDelay = 1s;
 constexpr int kFullDelayAttemptCount = 4;
 // A read joins the two shortest queues for credit, and another only if their servers are silent.
 constexpr int kMaxCreditWaitCount = 2;
+// A transfer goes on trial when it is this far behind the rate below.
+constexpr Duration kTrialDelay = 4s;
+constexpr double kTrialBytesPerSecond = 250e3;
+constexpr int kMaxTrialCount = 2;  // Of one read. A third would end after the promised 10 s.
+constexpr Duration kLostTrialInterval = 10min;
 
 }  // namespace
 
@@ -37,7 +42,8 @@ Duration ServerHealth::get_hedge_delay(TimePoint send_time) const {
   return std::clamp(4 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay) + 2 * link_latency_;
 }
 
-void ServerHealth::record_large_reply(TimePoint send_time) {
+void ServerHealth::record_large_reply(TimePoint send_time, int64_t byte_count) {
+  large_reply_bytes_ += byte_count;
   transfer_duration_ = progress_time_ - send_time;
   // A disk reorders reads slightly.
   overtaken_send_time_ = std::max(overtaken_send_time_, send_time - kRerouteDelay);
@@ -95,6 +101,11 @@ void ServerHealth::finish_probe(TimePoint now, AttemptOutcome outcome, Duration 
   if (!is_suspect_) probe_interval_ = kProbeInterval;
 }
 
+void HedgedRead::Copy::record_send(TimePoint now) {
+  send_time = now;
+  initial_reply_bytes = health->get_large_reply_bytes();
+}
+
 void HedgedRead::add_copy(ServerHealth& health, bool is_last_resort) {
   copies_.push_back({.health = &health, .is_last_resort = is_last_resort});
 }
@@ -108,8 +119,23 @@ TimePoint HedgedRead::get_overdue_time(const Copy& copy) const {
   return copy.get_wait_start_time() + delay;
 }
 
+TimePoint HedgedRead::get_trial_time(const Copy& copy) const {
+  if (!copy.send_time || copy.get_wait_start_time() == *copy.send_time ||
+      trial_count_ == kMaxTrialCount)
+    return TimePoint::max();
+  const int64_t byte_count = copy.health->get_large_reply_bytes() - copy.initial_reply_bytes;
+  const TimePoint time = *copy.send_time + kTrialDelay +
+                         std::chrono::ceil<Duration>(1s * (byte_count / kTrialBytesPerSecond));
+  return trial_count_ > 0 ? time : std::max(time, hedge_budget_.next_trial_time);
+}
+
 void HedgedRead::mark_overdue_attempts(TimePoint now) {
   for (Copy& copy : copies_) {
+    if (now >= get_trial_time(copy)) {
+      copy.is_on_trial = true;
+      ++trial_count_;
+      hedge_budget_.next_trial_time = now + kLostTrialInterval;
+    }
     const bool is_overdue = copy.send_time && now >= get_overdue_time(copy);
     if (std::exchange(copy.is_overdue, is_overdue) == is_overdue) continue;
     is_overdue ? copy.health->add_overdue_read() : copy.health->remove_overdue_read();
@@ -137,7 +163,7 @@ TimePoint HedgedRead::get_start_time(const Copy& target, bool uses_budget) const
       time = std::max(time, activity_time + kUnhealthyRerouteDelay);
     }
     if (uses_budget && !is_congested) continue;
-    const TimePoint progress_time = copy.health->get_wait_start_time(*copy.send_time, 0s);
+    const TimePoint progress_time = copy.get_wait_start_time(0s);
     time = std::max(time, is_healthy ? *reroute_time_ : progress_time + kUnhealthyRerouteDelay);
   }
   return time;
@@ -164,13 +190,14 @@ std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
   if (now < get_start_time(*best, /*uses_budget=*/false)) hedge_budget_.try_spend();
   for (const Copy& copy : std::span(copies_.data(), best)) copy.health->record_bypass();
   best->health->record_send();
-  best->send_time = now;
+  best->record_send(now);
   return best - copies_.data();
 }
 
 TimePoint HedgedRead::get_next_attempt_time() const {
   TimePoint time = TimePoint::max();
   for (const Copy& copy : copies_) {
+    time = std::min(time, get_trial_time(copy));
     const bool can_become_overdue = copy.send_time && !copy.is_overdue;
     time = std::min(time, can_become_overdue ? get_overdue_time(copy)
                                              : get_start_time(copy, hedge_budget_.can_spend()));
@@ -190,6 +217,14 @@ void HedgedRead::finish_attempt(size_t index, AttemptOutcome outcome, TimePoint 
   if (copy.awaits_credit) ++credit_wait_count_;
   if (!copy.awaits_credit)
     copy.health->record_attempt(now, outcome, now - copy.get_wait_start_time());
+  if (outcome == AttemptOutcome::kServed) {
+    for (Copy& other : copies_) {
+      if (!other.is_on_trial || *other.send_time >= *copy.send_time) continue;
+      other.health->record_slow_link(now);
+      hedge_budget_.next_trial_time = now;
+    }
+  }
+  copy.is_on_trial = false;
   copy.send_time.reset();
 }
 
@@ -199,7 +234,7 @@ bool HedgedRead::finish_credit_wait(size_t index, bool has_credit, TimePoint now
   if (!has_credit ||
       std::ranges::any_of(copies_, [](const Copy& copy) { return copy.send_time.has_value(); }))
     return false;
-  copies_[index].send_time = now;
+  copies_[index].record_send(now);
   reroute_time_ = now + kRerouteDelay;
   return true;
 }

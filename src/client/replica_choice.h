@@ -78,8 +78,11 @@ class ServerHealth {
   void record_progress(TimePoint progress_time) { progress_time_ = progress_time; }
   void record_activity(TimePoint activity_time) { activity_time_ = activity_time; }
   TimePoint get_activity_time() const { return activity_time_; }
-  // A large reply to a read that was sent at `send_time` is complete.
-  void record_large_reply(TimePoint send_time);
+  // A reply of `byte_count` to a read that was sent at `send_time` is complete.
+  void record_large_reply(TimePoint send_time, int64_t byte_count = 0);
+  int64_t get_large_reply_bytes() const { return large_reply_bytes_; }
+  // Arriving bytes no longer excuse the reads that were sent before `now`.
+  void record_slow_link(TimePoint now) { overtaken_send_time_ = now; }
   // Since when a read that was sent at `send_time` waits for the server, as opposed to the link. In
   // the future while replies that precede its own are arriving.
   TimePoint get_wait_start_time(TimePoint send_time, Duration max_gap = kMaxTransferGap) const;
@@ -118,6 +121,7 @@ class ServerHealth {
   TimePoint connect_time_;
   TimePoint reconnect_time_;
   TimePoint next_probe_time_;
+  int64_t large_reply_bytes_ = 0;
   int overdue_count_ = 0;
   int credit_wait_count_ = 0;
   int bypass_count_ = 0;
@@ -126,12 +130,19 @@ class ServerHealth {
   bool is_unreachable_ = false;
 };
 
+// What the hedges of one client share.
+struct HedgeBudget : AttemptBudget {
+  // Only a trial of another copy tells a server's slow link from the client's own. A trial that the
+  // other copy does not win wastes a reply, so none follows before this time.
+  TimePoint next_trial_time;
+};
+
 // The attempts of one read. Copies are indexed in the order of add_copy, which is the preference
 // among equally healthy ones.
 class HedgedRead {
  public:
   // A read that `is_bulk` is hedged later, because a second reply would occupy the link for long.
-  explicit HedgedRead(AttemptBudget& hedge_budget, bool is_bulk = false)
+  explicit HedgedRead(HedgeBudget& hedge_budget, bool is_bulk = false)
       : hedge_budget_(hedge_budget), is_bulk_(is_bulk) {}
 
   // A last resort gets the read only when no other responsive copy can take it.
@@ -165,21 +176,28 @@ class HedgedRead {
     bool is_overdue = false;
     bool awaits_credit = false;
     TimePoint retry_time;
+    int64_t initial_reply_bytes = 0;  // Those of `health` at `send_time`.
+    bool is_on_trial = false;         // Its arriving bytes no longer excuse the wait.
 
-    TimePoint get_wait_start_time() const { return health->get_wait_start_time(*send_time); }
+    TimePoint get_wait_start_time(Duration max_gap = kMaxTransferGap) const {
+      return is_on_trial ? *send_time : health->get_wait_start_time(*send_time, max_gap);
+    }
+    void record_send(TimePoint now);
   };
 
   TimePoint get_overdue_time(const Copy& copy) const;
+  TimePoint get_trial_time(const Copy& copy) const;
   void mark_overdue_attempts(TimePoint now);
   // When `target` may get the read.
   TimePoint get_start_time(const Copy& target, bool uses_budget) const;
 
-  AttemptBudget& hedge_budget_;
+  HedgeBudget& hedge_budget_;
   bool is_bulk_;
   int credit_wait_count_ = 0;
   boost::container::small_vector<Copy, 5> copies_;
   std::optional<TimePoint> reroute_time_;
   TimePoint latest_retry_time_;
+  int trial_count_ = 0;
 };
 
 }  // namespace cellfs::client

@@ -163,7 +163,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   size_t sent_mutation_count = 0;         // Those that await their reply.
 
   std::vector<std::unique_ptr<ServerState>> servers;
-  AttemptBudget hedge_budget;
+  HedgeBudget hedge_budget;
   LinkLatency link_latency;
   size_t pending_replica_call_count = 0;
 

@@ -3,14 +3,13 @@
 import contextlib
 import os
 import re
-import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import check_known_issue
 from support.mount import run_program
 from support.wall_clock import restart_with_clock_offset
 
@@ -120,24 +119,17 @@ def test_slow_read_succeeds_after_a_copy_with_a_wrong_clock_refused_it(client_ne
     assert download.stdout == CONTENTS[:600 << 10]
 
 
-@pytest.mark.known_issue("a read stays on a copy while its bytes arrive", is_race=True)
+@pytest.mark.time_limit
 def test_read_leaves_a_copy_whose_link_is_slow(client_network, start_cell):
     cell = start_cell(file_servers=2, location_servers=1)
     volume = cell.create_volume("--replicas", 2)
     cell.write_file(f"{volume}:/file", CONTENTS[:1 << 20])
     cell.run("volume", "release", volume)
-
-    def is_read_within_limit():
-        try:
-            download = cell.run("file", "get", f"{volume}.readonly:/file", "-", timeout_s=10)
-        except subprocess.TimeoutExpired:
-            return False
-        assert download.stdout == CONTENTS[:1 << 20]
-        return True
-
-    assert is_read_within_limit()
     with limit_replies(cell, "file-1"):
-        # Each command prefers a random copy.
-        are_all_within_limit = all(is_read_within_limit() for _ in range(20))
-    with check_known_issue():
-        assert are_all_within_limit
+        # Each command prefers a random copy, and only the slow one makes it take seconds.
+        for _ in range(30):
+            start_time = time.monotonic()
+            download = cell.run("file", "get", f"{volume}.readonly:/file", "-", timeout_s=10)
+            assert download.stdout == CONTENTS[:1 << 20]
+            if time.monotonic() - start_time > 3:
+                break

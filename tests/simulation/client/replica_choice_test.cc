@@ -112,7 +112,7 @@ class Simulation {
   TimePoint now_;
   std::multimap<TimePoint, std::function<void()>> events_;
   std::array<ServerHealth, 4> health_;
-  AttemptBudget budget_;
+  HedgeBudget budget_;
   std::deque<Read> reads_;
   Outcome outcome_;
 };
@@ -147,7 +147,7 @@ TEST(ReplicaReconnectTest, DisconnectedCopyIsOnlyAFallbackUntilItsReconnectTime)
   constexpr TimePoint kReconnectTime = kStart + kMaxReconnectDelay;
   std::array<ServerHealth, 2> copies;
   copies[0].record_disconnect(kReconnectTime);
-  AttemptBudget budget;
+  HedgeBudget budget;
   HedgedRead early_read(budget);
   HedgedRead late_read(budget);
   for (ServerHealth& copy : copies) {

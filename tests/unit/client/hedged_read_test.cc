@@ -25,19 +25,58 @@ class HedgedReadTest : public testing::Test {
   }
 
   TimePoint now_{1h};
-  AttemptBudget budget_;
+  HedgeBudget budget_;
   ServerHealth first_;
   ServerHealth second_;
   HedgedRead read_{budget_};
 };
 
+TEST_F(HedgedReadTest, SlowTransferLosesItsReadsToAFasterCopy) {
+  HedgedRead other_read(budget_);
+  other_read.add_copy(first_, /*is_last_resort=*/false);
+  other_read.add_copy(second_, /*is_last_resort=*/false);
+  ASSERT_EQ(other_read.start_attempt(now_), 0U);
+  receive_bytes_slowly(3500ms);
+  first_.record_progress(now_ += 500ms);
+  EXPECT_EQ(read_.start_attempt(now_), 1U);
+  EXPECT_EQ(other_read.start_attempt(now_), std::nullopt);  // One trial at a time.
+  read_.finish_attempt(1, AttemptOutcome::kServed, now_ += 10ms);
+  EXPECT_EQ(other_read.start_attempt(now_), 1U);
+  EXPECT_FALSE(first_.is_healthy());
+}
+
+TEST_F(HedgedReadTest, ClientsOwnSlowLinkWastesOnlyOneTrial) {
+  first_.record_progress(now_ += 4s);
+  ASSERT_EQ(read_.start_attempt(now_), 1U);
+  read_.finish_attempt(0, AttemptOutcome::kServed, now_ += 3s);
+  read_.finish_attempt(1, AttemptOutcome::kServed, now_ += 3s);
+
+  ServerHealth third;
+  HedgedRead next_read(budget_);
+  next_read.add_copy(third, /*is_last_resort=*/false);
+  next_read.add_copy(second_, /*is_last_resort=*/false);
+  ASSERT_EQ(next_read.start_attempt(now_), 0U);
+  third.record_progress(now_ += 1min);
+  EXPECT_EQ(next_read.start_attempt(now_), std::nullopt);
+}
+
+TEST_F(HedgedReadTest, ReadBehindEarlierRepliesOnALinkOfThreeMegabitsStartsNoTrial) {
+  const TimePoint send_time = now_;
+  for (int count = 0; count < 10; ++count) {
+    receive_bytes_slowly(2500ms);
+    first_.record_large_reply(send_time, 1 << 20);
+  }
+}
+
 TEST_F(HedgedReadTest, ArrivingBytesPreventHedgesAndSuspicion) {
+  budget_.next_trial_time = TimePoint::max();
   receive_bytes_slowly(60s);
   read_.finish_attempt(0, AttemptOutcome::kServed, now_);
   EXPECT_TRUE(first_.is_healthy());
 }
 
 TEST_F(HedgedReadTest, StalledTransferIsHedged) {
+  budget_.next_trial_time = TimePoint::max();
   receive_bytes_slowly(60s);
   EXPECT_EQ(read_.start_attempt(now_ + kMaxTransferGap + kMaxHedgeDelay), 1U);
 }
@@ -87,7 +126,7 @@ TEST_F(HedgedReadTest, ReadLeavesACongestedCopyForAnotherOnlyIfItIsSilent) {
 
 TEST(ManyCopiesTest, BulkReadReachesTheLastOf29CopiesWithin10Seconds) {
   const TimePoint start_time{1h};
-  AttemptBudget budget;
+  HedgeBudget budget;
   std::array<ServerHealth, 29> servers;
   HedgedRead read(budget, /*is_bulk=*/true);
   for (ServerHealth& server : servers) {
@@ -102,7 +141,7 @@ TEST(ManyCopiesTest, BulkReadReachesTheLastOf29CopiesWithin10Seconds) {
 
 TEST(CreditWaitTest, ReadJoinsTheTwoShortestQueues) {
   constexpr TimePoint kNow(1h);
-  AttemptBudget budget;
+  HedgeBudget budget;
   HedgedRead read(budget);
   std::array<ServerHealth, 4> servers;
   for (int wait_count = 9; ServerHealth & server : servers) {
@@ -127,7 +166,7 @@ class ConnectionChoiceTest : public testing::Test {
   }
 
   static constexpr TimePoint kNow{1h};
-  AttemptBudget budget_;
+  HedgeBudget budget_;
   std::array<ServerHealth, 2> servers_;
 };
 
