@@ -22,7 +22,10 @@ inline constexpr int kLightFlowCount = 256;
 
 // Minimum shares under contention.
 inline constexpr double kControlShare = 0.9;
-inline constexpr double kHandshakeShare = 0.25;  // Calls keep the same share beside handshakes.
+// Handshakes have the lower share while light calls wait over kMaxWaitBesideHandshakes.
+inline constexpr double kMinHandshakeShare = 0.1;
+inline constexpr double kMaxHandshakeShare = 0.75;
+inline constexpr Duration kMaxWaitBesideHandshakes = 1ms;
 inline constexpr double kMaintenanceLoopShare = 0.1;
 inline constexpr double kMaintenanceLinkShare = 0.3;  // A night needs 25 MB/s of a gigabit link.
 
@@ -137,6 +140,7 @@ inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.
 inline constexpr double kMaintenanceCpuShare = 0.08;
+inline constexpr double kMinNightlyBytesPerSecond = 30e6;  // Below it, that share is doubled.
 inline constexpr double kSaturatedNightlyBytesPerSecond = 45e6;  // Twice what a night needs.
 inline constexpr Duration kBackgroundQuantum = 500us;
 

@@ -46,14 +46,15 @@ void wait_for_disk(DiskDirection direction, int64_t transferred_bytes) {
 
 void wait_for_cpu(Duration used_cpu_time) {
   const int64_t nightly_bytes = std::exchange(current_thread->nightly_bytes, 0);
-  // Time on a CPU that no other thread needed is free.
-  if (!std::exchange(current_thread->was_preempted, false) ||
-      current_thread->account != sched::kMaintenanceAccount)
-    return;
+  const bool was_preempted = std::exchange(current_thread->was_preempted, false);
+  if (current_thread->account != sched::kMaintenanceAccount) return;
   static std::mutex mutex;
   static sched::CpuBudget budget(get_cpu_count());
   std::unique_lock lock(mutex);
   const TimePoint now = Clock::now();
+  if (current_thread->progress_time != nullptr)
+    used_cpu_time = budget.record_nightly_progress(nightly_bytes, used_cpu_time, now);
+  if (!was_preempted) return;  // Time on a CPU that no other thread needed is free.
   TimePoint resume_time = budget.charge_time(used_cpu_time, now);
   if (nightly_bytes > 0 && is_process_saturated(now - sched::kLoadTimeConstant))
     resume_time = std::max(resume_time, budget.charge_nightly_bytes(nightly_bytes, now));

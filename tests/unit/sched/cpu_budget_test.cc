@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <vector>
 
 namespace cellfs::sched {
@@ -32,6 +33,24 @@ TEST(CpuBudgetTest, LimitsNightlyBytesApartFromCpuTime) {
   for (TimePoint now = start_time; now < start_time + 10s; ++megabyte_count)
     now = std::max(now, budget.charge_nightly_bytes(1'000'000, now));
   EXPECT_NEAR(megabyte_count, 450, 15);
+}
+
+TEST(CpuBudgetTest, DoublesTheShareOnlyForTheMinimumNightlyRate) {
+  const auto measure_bytes_per_second = [](double bytes_per_cpu_second) {
+    CpuBudget budget(4);
+    const auto byte_count = std::lround(bytes_per_cpu_second * to_seconds(kBackgroundQuantum));
+    double total = 0;
+    for (TimePoint now{1h}; now < TimePoint(1h + 1min); total += byte_count) {
+      now += kBackgroundQuantum;
+      const Duration charge = budget.record_nightly_progress(byte_count, kBackgroundQuantum, now);
+      now = std::max(now, budget.charge_time(charge, now));
+    }
+    return total / 60;
+  };
+  constexpr double kCpuCount = 4 * kMaintenanceCpuShare;
+  EXPECT_NEAR(measure_bytes_per_second(10e6), 10e6 * 2 * kCpuCount, 1e6);
+  EXPECT_NEAR(measure_bytes_per_second(60e6), kMinNightlyBytesPerSecond, 1e6);
+  EXPECT_NEAR(measure_bytes_per_second(200e6), 200e6 * kCpuCount, 1e6);
 }
 
 TEST(CpuBudgetTest, HasAMinimumOnASmallMachine) {
