@@ -329,6 +329,11 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
   exchange->reply = nullptr;
   if (can_poll) server.is_worth_polling = Clock::now() < poll_end_time;
   if (!exchange->result) co_return make_error(ErrorCode::kOutcomeUnknown, "interrupted");
+  // Writers may wait for a lease call, so it is sent as soon as a queued handshake has ended.
+  if (call.method.call_class() == pb::CALL_CLASS_LEASE && !*exchange->result &&
+      exchange->result->error().detail == rpc::Channel::kNoCreditDetail &&
+      co_await wait_for_credit(server, call, options))
+    co_return co_await call_server(client, server, call, options, execution_deadline);
   co_return *std::move(exchange->result);
 }
 

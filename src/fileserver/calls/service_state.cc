@@ -27,10 +27,8 @@ bool is_current(const ConnectionState& connection, const rpc::Call& call) {
 
 template <typename Method>
 auto make_notifier(const rpc::Call& call) {
-  return [weak_peer = std::weak_ptr(call.get_peer())](const Method::Request& request) {
-    if (const auto peer = weak_peer.lock()) {
-      peer->send_notification(rpc::get_declaration<Method>(), request);
-    }
+  return [notify = call.get_peer()->make_notifier()](const Method::Request& request) {
+    notify(rpc::get_declaration<Method>(), request);
   };
 }
 

@@ -61,6 +61,13 @@ std::optional<QueuedCall> CallQueue::pop_sendable(const FrameQueue& output) {
 std::list<QueuedCall> CallQueue::pop_withheld(TimePoint time) {
   std::list<QueuedCall> withheld;
   if (!is_server_busy_) return withheld;
+  std::list<QueuedCall>& priority_calls = lanes_[0].calls;
+  for (auto queued = priority_calls.begin(); queued != priority_calls.end();) {
+    const auto current = queued++;
+    if (!current->is_client_lease_call || current->queue_time > time) continue;
+    count_call(*current, -1);
+    withheld.splice(withheld.end(), priority_calls, current);
+  }
   for (Lane& lane : std::span(lanes_).subspan(1)) {
     while (!lane.calls.empty() && lane.calls.front().queue_time <= time) {
       count_call(lane.calls.front(), -1);
@@ -100,6 +107,8 @@ std::list<QueuedCall> CallQueue::pop_all(bool keeps_reservations) {
 TimePoint CallQueue::get_oldest_queue_time() const {
   TimePoint time = TimePoint::max();
   if (!is_server_busy_) return time;
+  const auto lease_call = std::ranges::find_if(lanes_[0].calls, &QueuedCall::is_client_lease_call);
+  if (lease_call != lanes_[0].calls.end()) time = lease_call->queue_time;
   for (const Lane& lane : std::span(lanes_).subspan(1)) {
     if (!lane.calls.empty()) time = std::min(time, lane.calls.front().queue_time);
   }

@@ -18,6 +18,8 @@ struct QueuedCall {
   FrameHeader header;
   Buffer frame;
   TimePoint queue_time;
+  // Whether it is refused while the server has queued the handshake, although it needs no credit.
+  bool is_client_lease_call = false;
 };
 
 // The calls of a Channel that wait for a connection or for credit. Priority calls overtake all

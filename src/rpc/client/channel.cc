@@ -51,7 +51,9 @@ void Channel::submit_call(const pb::MethodDeclaration& method, const Message& re
                     .header = {.payload_size = static_cast<uint32_t>(request.ByteSizeLong()),
                                .type = FrameType::kCall,
                                .needs_credit = !is_priority_class(method.call_class()),
-                               .method_id = method.id()}};
+                               .method_id = method.id()},
+                    .is_client_lease_call = method.call_class() == pb::CALL_CLASS_LEASE &&
+                                            std::ranges::count(method.roles(), pb::ROLE_ANYONE) > 0};
   Result<> result = state_->submit_call(queued, is_reservation ? nullptr : &request);
   if (result) return;
   state_->loop.defer(

@@ -45,4 +45,30 @@ void ClientTable::throttle_token(Digest token) {
   throttle_.record_refusal(token, Clock::now());
 }
 
+void ClientTable::await_session(Digest session) {
+  const std::scoped_lock lock(mutex_);
+  const auto connection = connections_.find(session);
+  if (session == Digest{} || (connection != connections_.end() && !connection->second->has_ended()))
+    return;
+  if (const auto entry = handshakes_.extract(session)) return entry.mapped()->post_expedite();
+  get_awaited_entry(session) = session;
+}
+
+bool ClientTable::add_handshake(Digest session, ServerConnection& connection) {
+  if (session == Digest{}) return false;
+  const std::scoped_lock lock(mutex_);
+  if (Digest& entry = get_awaited_entry(session); entry == session) {
+    entry = {};
+    return true;
+  }
+  handshakes_[session] = &connection;
+  return false;
+}
+
+void ClientTable::remove_handshake(Digest session, const ServerConnection& connection) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = handshakes_.find(session);
+  if (entry != handshakes_.end() && entry->second == &connection) handshakes_.erase(entry);
+}
+
 }  // namespace cellfs::rpc

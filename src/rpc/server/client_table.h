@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -29,11 +30,25 @@ class ClientTable {
 
   void throttle_token(Digest token);
 
+  // A writer may wait for the client of `session`, which has no connection, to confirm a
+  // notification. Expedites that client's next handshake.
+  void await_session(Digest session);
+  // For a connection whose ClientHello names `session`. Returns whether that session is awaited.
+  // `remove_handshake` must follow before the connection is established or closed.
+  bool add_handshake(Digest session, ServerConnection& connection);
+  void remove_handshake(Digest session, const ServerConnection& connection);
+
  private:
   Refusal find_refusal(const ClientDigests& digests, bool checks_token);
+  Digest& get_awaited_entry(Digest session) {
+    return awaited_sessions_[std::to_underlying(session) % awaited_sessions_.size()];
+  }
 
   std::mutex mutex_;
   std::unordered_map<Digest, ServerConnection*> connections_;  // By session.
+  std::unordered_map<Digest, ServerConnection*> handshakes_;   // By session.
+  // A direct-mapped cache, which needs no expiry. A collision only costs a handshake its priority.
+  std::array<Digest, 16384> awaited_sessions_{};
   ConnectionThrottle throttle_;
 };
 

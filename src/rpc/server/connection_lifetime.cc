@@ -36,8 +36,25 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
   timer_.start_at(Clock::now() + sched::kQueueTimeout, [this] { check_handshake(); });
 }
 
+void ServerConnection::request_handshake() {
+  phase_ = Phase::kAwaitingSlot;
+  if (shard_->get_context().clients.add_handshake(digests_.session, *this))
+    return expedite_handshake();
+  shard_->get_handshakes().request_slot(weak_from_this(), Clock::now());
+}
+
+void ServerConnection::post_expedite() {
+  shard_->post([self = shared_from_this()] { self->expedite_handshake(); });
+}
+
+void ServerConnection::expedite_handshake() {
+  is_expedited_ = true;
+  shard_->get_handshakes().force_slot(*this);
+  if (phase_ == Phase::kHandshaking && is_queued()) sched::FairQueue::move_to_front(*this);
+}
+
 bool ServerConnection::begin_handshake() {
-  if (phase_ == Phase::kClosed) return false;
+  if (phase_ != Phase::kAwaitingSlot) return false;
   phase_ = Phase::kHandshaking;
   schedule_turn();
   return true;
@@ -69,6 +86,7 @@ Result<> ServerConnection::handle_hello(std::string_view payload) {
 Result<> ServerConnection::register_session(SessionId session) {
   const auth::Identity& identity = *identity_.get_identity();
   session_ = session;
+  shard_->get_context().clients.remove_handshake(digests_.session, *this);
   const Digest checked_token = digests_.token;
   digests_ = ClientDigests::compute(identity.user, session, identity_.get_token());
   if (const auto refusal =
@@ -162,6 +180,8 @@ void ServerConnection::close() {
     shard_->get_context().clients.remove_client(digests_, *this,
                                                 !credits_.get_ledger().is_overdrawn());
     shard_->get_context().credits.remove_member(credits_);
+  } else {
+    shard_->get_context().clients.remove_handshake(digests_.session, *this);
   }
   shard_->get_scheduler().cancel(*this);
   TurnScheduler::cancel_flush(*this);

@@ -8,7 +8,7 @@
 namespace cellfs::rpc {
 
 // Limits the number of concurrent handshakes, and orders the connections that wait for a slot.
-// Connection::begin_handshake takes the slot, or returns false if the connection has ended.
+// Connection::begin_handshake takes the slot, or returns false if it no longer needs one.
 template <typename Connection>
 class HandshakeQueue {
  public:
@@ -21,6 +21,11 @@ class HandshakeQueue {
   void request_slot(std::weak_ptr<Connection> connection, TimePoint now) {
     waiters_.push_back({std::move(connection), now});
     assign_slots(now);
+  }
+
+  // Exceeds the limit if necessary. A request of `connection` may be pending.
+  void force_slot(Connection& connection) {
+    if (connection.begin_handshake()) --free_slot_count_;
   }
 
   void release_slot(TimePoint now) {
@@ -45,11 +50,11 @@ class HandshakeQueue {
       } else {
         waiters_.pop_front();
       }
-      if (connection && connection->begin_handshake()) --free_slot_count_;
+      if (connection) force_slot(*connection);
     }
   }
 
-  size_t free_slot_count_;
+  int64_t free_slot_count_;
   std::deque<Waiter> waiters_;
 };
 

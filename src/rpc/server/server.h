@@ -23,13 +23,16 @@ enum class CallStage;  // In rpc/call_trace.h.
 // One client connection. Thread-safe, and harmless to keep after the connection has ended.
 class Peer {
  public:
+  using Notifier = std::function<void(const pb::MethodDeclaration&, const Message&)>;
+
   virtual ~Peer() = default;
 
   // Chosen by the client, so state that is keyed by it must also be bound to the user.
   virtual SessionId get_session() const = 0;
-  // Overtakes earlier replies that wait for credit, and nothing else. Dropped if the connection has
-  // ended.
-  virtual void send_notification(const pb::MethodDeclaration& method, const Message& message) = 0;
+  // The result is thread-safe, and does not keep the peer alive. A notification overtakes earlier
+  // replies that wait for credit, and nothing else. If the connection has ended, it is dropped, and
+  // the session's next handshake precedes the others.
+  virtual Notifier make_notifier() = 0;
   // The tls-exporter value (RFC 9266) of the connection.
   virtual std::string get_channel_binding() const = 0;
 

@@ -14,10 +14,7 @@ void ServerConnection::handle_ready() {
   // A client that has given up costs no key exchange.
   if (transport_->is_closed_by_peer()) has_ended_ = true;
   if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
-  if (phase_ == Phase::kAccepted && transport_->can_receive()) {
-    phase_ = Phase::kAwaitingSlot;
-    shard_->get_handshakes().request_slot(weak_from_this(), Clock::now());
-  }
+  if (phase_ == Phase::kAccepted && transport_->can_receive()) request_handshake();
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }
 
@@ -39,7 +36,7 @@ void ServerConnection::schedule_turn() {
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? input_time + sched::kQueueTimeout : TimePoint::max());
   // A handshake ends before another begins. Its client can no longer be told that it waits.
-  if (phase_ == Phase::kHandshaking && transport_->has_started_handshake())
+  if (phase_ == Phase::kHandshaking && (is_expedited_ || transport_->has_started_handshake()))
     sched::FairQueue::move_to_front(*this);
 }
 
@@ -111,6 +108,8 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
   TimePoint now = turn.start_time;
   credits_.record_turn(get_kernel_arrival_time(), calls_.get_arrival_time(),
                        shard_->get_scheduler().is_light(get_call_flow()), now);
+  if (phase_ == Phase::kEstablished && shard_->get_scheduler().is_light(get_call_flow()))
+    shard_->update_handshake_share(credits_.get_input_wait());
   while (true) {
     TRY_ASSIGN(const Transport::Frame frame, transport_->peek_frame());
     TRY(process_frame(frame, turn.is_shedding, now));
@@ -165,14 +164,20 @@ Result<> ServerConnection::handle_probe(TimePoint now) {
   return make_error(ErrorCode::kInvalidArgument, "the client returned a probe that was not sent");
 }
 
-void ServerConnection::send_notification(const pb::MethodDeclaration& method,
-                                         const Message& message) {
-  Buffer frame =
-      encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message).value();
-  // Posted even on the shard's thread, to stay behind what other threads have posted.
-  shard_->post([self = shared_from_this(), frame = std::move(frame)]() mutable {
-    self->send_frame(std::move(frame));
-  });
+Peer::Notifier ServerConnection::make_notifier() {
+  return [weak_self = weak_from_this(), weak_shard = std::weak_ptr(shard_),
+          session = digests_.session](const pb::MethodDeclaration& method, const Message& message) {
+    const auto shard = weak_shard.lock();
+    if (!shard) return;
+    Buffer frame =
+        encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message).value();
+    // Posted even on the shard's thread, to stay behind what other threads have posted.
+    shard->post([&shard = *shard, weak_self, session, frame = std::move(frame)]() mutable {
+      const auto self = weak_self.lock();
+      if (!self || self->has_ended_) shard.get_context().clients.await_session(session);
+      if (self) self->send_frame(std::move(frame));
+    });
+  };
 }
 
 void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {

@@ -19,7 +19,7 @@ class ServerConnection : public Peer,
 
   SessionId get_session() const override { return session_; }
   std::string get_channel_binding() const override { return channel_binding_; }
-  void send_notification(const pb::MethodDeclaration& method, const Message& message) override;
+  Notifier make_notifier() override;
 
   // These do nothing once the connection has ended.
   void send_frame(Buffer frame);
@@ -33,16 +33,17 @@ class ServerConnection : public Peer,
   bool is_over_share() const;
 
   // The connection's life, in connection_lifetime.cc.
-  // Takes a handshake slot. Returns false if the connection has ended.
+  // Takes a handshake slot. Returns false if the connection does not wait for one.
   bool begin_handshake();
   void close();
   void evict(pb::RefusalReason reason);
   bool has_ended() const { return has_ended_; }  // Thread-safe. Input may remain.
   // The same with a system call, which also finds an end that the loop has yet to see.
   bool poll_for_end() const;
-  // These two are for any thread that holds the lock of the ClientTable.
+  // These three are for any thread that holds the lock of the ClientTable.
   bool is_responsive() const;
   void post_close();
+  void post_expedite();
 
   // For metrics and `cellfs top`.
   void record_refusal(pb::RefusalReason reason);
@@ -85,6 +86,8 @@ class ServerConnection : public Peer,
   bool has_output() override { return transport_->get_output().get_sendable_size() > 0; }
 
   // In connection_lifetime.cc.
+  void request_handshake();
+  void expedite_handshake();
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   void close_with_error(const Error& error);
@@ -96,6 +99,7 @@ class ServerConnection : public Peer,
   std::shared_ptr<Account> account_;
   Phase phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
+  bool is_expedited_ = false;  // Its handshake precedes the others.
   std::atomic<bool> has_ended_ = false;
   TimePoint readable_time_ = TimePoint::max();  // Since when the socket has had unread input.
   std::atomic<TimePoint> receive_time_ = Clock::now();

@@ -25,7 +25,8 @@ Shard::Shard(std::shared_ptr<ServerContext> context)
       memory_budget_(
           std::max(context_->options.memory_budget_bytes / context_->options.thread_count,
                    kMinimumMemoryBudget)),
-      handshake_account_(std::make_shared<Account>(sched::FairQueue::Flow(sched::kHandshakeShare))),
+      handshake_account_(
+          std::make_shared<Account>(sched::FairQueue::Flow(sched::kMaxHandshakeShare))),
       accounts_{{kUnauthenticatedUser, handshake_account_}},
       handshakes_(sched::kHandshakeSlotCount) {}
 
@@ -64,19 +65,16 @@ void Shard::add_connection(FileDescriptor socket, const ClientDigests& digests,
   const auto connection = std::make_shared<ServerConnection>(shared_from_this(), handshake_account_,
                                                              std::move(socket), digests);
   handshake_account_->connections.insert(connection);
-  update_handshake_share();
   if (is_over_limit && !evict_within_budget()) {
     connection->evict(pb::REFUSAL_REASON_CONNECTION_LIMIT);
   }
 }
 
-// After a restart, the first clients' backlog must not keep the others out.
-void Shard::update_handshake_share() {
-  const double waiting_count =
-      handshake_account_->connections.size() * context_->options.thread_count;
-  get_handshake_flow().set_minimum_share(std::clamp(2 * waiting_count / context_->connection_count,
-                                                    sched::kHandshakeShare,
-                                                    1 - sched::kHandshakeShare));
+// Each new client brings a backlog of light calls, so this also paces those.
+void Shard::update_handshake_share(Duration light_wait) {
+  get_handshake_flow().set_minimum_share(light_wait > sched::kMaxWaitBesideHandshakes
+                                             ? sched::kMinHandshakeShare
+                                             : sched::kMaxHandshakeShare);
 }
 
 void Shard::record_connection_refusal(pb::RefusalReason reason) {
@@ -116,7 +114,6 @@ std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
   }
   account->connections.insert(
       handshake_account_->connections.extract(connection.shared_from_this()));
-  update_handshake_share();
   return account;
 }
 

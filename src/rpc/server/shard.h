@@ -109,13 +109,14 @@ class Shard : public std::enable_shared_from_this<Shard> {
   TurnScheduler& get_scheduler() { return scheduler_; }
   // Pays for opening and closing connections.
   sched::FairQueue::Flow& get_handshake_flow() { return handshake_account_->flow; }
+  // `light_wait` is that of the light user's input whose turn begins.
+  void update_handshake_share(Duration light_wait);
   HandshakeQueue<ServerConnection>& get_handshakes() { return handshakes_; }
   ServerContext& get_context() { return *context_; }
   ShardMetrics& get_metrics() { return metrics_; }
 
  private:
   void publish_heartbeat();
-  void update_handshake_share();
   bool evict_within_budget();
   bool evict_surplus_connection();
   void evict_largest_connections();

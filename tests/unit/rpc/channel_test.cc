@@ -322,14 +322,14 @@ TEST_F(ChannelTest, DeliversNotificationsAfterEarlierReplies) {
   Call call = std::move(take_held_calls(1)[0]);
   const std::shared_ptr<Peer> peer = call.get_peer();
   call.send_reply(Payload());
-  peer->send_notification(kCustom, make_payload("changed"));
+  peer->make_notifier()(kCustom, make_payload("changed"));
   wait_until([&] { return is_notified; });
   EXPECT_EQ(peer->get_channel_binding(), channel->get_channel_binding());
   EXPECT_EQ(peer->get_channel_binding().size(), 32);
 
   channel.reset();
   wait_until([&] { return *disconnected_session == SessionId{42}; });
-  peer->send_notification(kCustom, Payload());
+  peer->make_notifier()(kCustom, Payload());
 }
 
 TEST_F(ChannelTest, CallbackMayDestroyTheChannel) {

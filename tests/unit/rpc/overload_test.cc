@@ -1,6 +1,4 @@
 // Fairness and the bounds on a server's resources.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 #include <map>
 #include <set>
@@ -48,6 +46,13 @@ class OverloadTest : public RpcTest {
       EXPECT_GE(reply.error().retry_delay, sched::kBusyRetryDelay);
       return true;
     });
+  }
+
+  std::list<RawClient> occupy_handshake_slots() {
+    std::list<RawClient> clients;
+    for (size_t index = 0; index < sched::kHandshakeSlotCount; ++index)
+      CHECK(write(clients.emplace_back(*server_).get_socket(), "\x16", 1) == 1);
+    return clients;
   }
 };
 
@@ -380,30 +385,48 @@ TEST_F(OverloadTest, IdleConnectionsCannotLockOtherUsersOut) {
 
 TEST_F(OverloadTest, CallIsBusyWhileItsHandshakeIsQueued) {
   start_server();
-  std::list<RawClient> stalled_clients;
-  for (size_t index = 0; index < sched::kHandshakeSlotCount; ++index)
-    ASSERT_EQ(write(stalled_clients.emplace_back(*server_).get_socket(), "\x16", 1), 1);
+  std::list<RawClient> stalled_clients = occupy_handshake_slots();
   const auto channel = open_channel();
-  const Reply reply = wait_for_reply(start_call(*channel, kEcho));
-  ASSERT_EQ(get_error_code(reply), ErrorCode::kBusy);
-  EXPECT_EQ(reply.error().detail, Channel::kNoCreditDetail);
+  for (const PendingReply& pending :
+       {start_call(*channel, kEcho), start_call(*channel, kLeaseEcho)}) {
+    const Reply reply = wait_for_reply(pending);
+    ASSERT_EQ(get_error_code(reply), ErrorCode::kBusy);
+    EXPECT_EQ(reply.error().detail, Channel::kNoCreditDetail);
+  }
 
   stalled_clients.clear();
   EXPECT_OK(call_method(*channel));
   EXPECT_EQ(get_metric("cellfs_rpc_accepted_connections_total"), sched::kHandshakeSlotCount + 1);
 }
 
-// An expected failure: the call waits for the handshake.
-TEST_F(OverloadTest, KnownIssueLeaseCallIsBusyWhileItsHandshakeIsQueued) {
+TEST_F(OverloadTest, HandshakeOfANotifiedSessionPrecedesTheOthers) {
   start_server();
-  std::list<RawClient> stalled_clients;
-  for (size_t index = 0; index < sched::kHandshakeSlotCount; ++index)
-    ASSERT_EQ(write(stalled_clients.emplace_back(*server_).get_socket(), "\x16", 1), 1);
-  const auto channel = open_channel();
-  const Reply reply = wait_for_reply(start_call(*channel, kLeaseEcho));
-  const bool is_refused = !reply;
-  ASSERT_TRUE(reply || reply.error().code == ErrorCode::kBusy) << reply.error().message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  std::vector<Peer::Notifier> notifiers;
+  for (const SessionId session : {SessionId{1}, SessionId{2}}) {
+    const auto channel = open_channel("", session);
+    start_call(*channel, kHold);
+    notifiers.push_back(take_held_calls(1)[0].get_peer()->make_notifier());
+  }
+  wait_until([&] { return get_metric("cellfs_rpc_connections") == 0; });
+  const std::list<RawClient> stalled_clients = occupy_handshake_slots();
+  // They never complete their first record, and are never silent for long enough to lose a slot.
+  const std::jthread sender([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(100ms)) {
+      for (const RawClient& client : stalled_clients)
+        std::ignore = write(client.get_socket(), "\3", 1);
+    }
+  });
+  const auto other_channel = open_channel("", SessionId{3});
+  ASSERT_EQ(get_error_code(wait_for_reply(start_call(*other_channel, kEcho))), ErrorCode::kBusy);
+
+  // One notification precedes the ClientHello, and the other follows it.
+  notifiers[0](kCustom, Payload());
+  EXPECT_OK(call_method(*open_channel("", SessionId{1})));
+  const auto channel = open_channel("", SessionId{2});
+  ASSERT_EQ(get_error_code(wait_for_reply(start_call(*channel, kEcho))), ErrorCode::kBusy);
+  notifiers[1](kCustom, Payload());
+  EXPECT_OK(call_method(*channel));
+  EXPECT_EQ(get_metric("cellfs_rpc_handshakes_total"), 4);
 }
 
 TEST_F(OverloadTest, SessionKeepsItsResponsiveConnection) {
