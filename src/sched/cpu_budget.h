@@ -30,8 +30,8 @@ class CpuBudget {
     return nightly_due_time_ < now ? cpu_time / 2 : cpu_time;
   }
 
-  // Like charge_time, for a thread that has dumped or checked `byte_count` while the event loops were
-  // saturated. Cached data costs that thread little, but the loops and the log a lot.
+  // Like charge_time, for a thread that has dumped or checked `byte_count` while the event loops
+  // were saturated. Cached data costs that thread little, but the loops and the log a lot.
   TimePoint charge_nightly_bytes(int64_t byte_count, TimePoint now) {
     const auto duration =
         std::chrono::duration_cast<Duration>(1s * (byte_count / kSaturatedNightlyBytesPerSecond));
@@ -40,7 +40,8 @@ class CpuBudget {
   }
 
  private:
-  static constexpr Duration kMaxLead = 1s;  // Of nightly work over its minimum rate, or the reverse.
+  static constexpr Duration kMaxLead =
+      1s;  // Of nightly work over its minimum rate, or the reverse.
 
   double allowed_cpu_count_;
   TimePoint resume_time_;

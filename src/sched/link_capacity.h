@@ -21,8 +21,8 @@ class LinkCapacity {
     // Long rounds count most, since a slow link also has short ones, whose grants were for calls.
     const double weight = std::clamp(to_seconds(duration) / to_seconds(kTimeConstant), 0x1p-5, 0.5);
     // The bound keeps one stall from making a fast link look slow for long.
-    const double delay_s = std::min(to_seconds(queue_delay),
-                                    4 * (mean_delay_s_ + to_seconds(kCongestionDelay)));
+    const double delay_s =
+        std::min(to_seconds(queue_delay), 4 * (mean_delay_s_ + to_seconds(kCongestionDelay)));
     mean_byte_count_ += weight * (byte_count - mean_byte_count_);
     mean_delay_s_ = std::max(mean_delay_s_ + weight * (delay_s - mean_delay_s_), 1e-9);
     byte_count_ =

@@ -104,8 +104,7 @@ void LinkWindow::update_capacity(TimePoint now) {
     return capacity_.is_measured() && capacity_.get_byte_count() < kMinWindowBytes;
   };
   const bool was_slow = is_slow();
-  capacity_.record_round(round_peak_size_, delay_ - idle_delay_,
-                         now - round_start_time_);
+  capacity_.record_round(round_peak_size_, delay_ - idle_delay_, now - round_start_time_);
   // Only a drain tells a slow link from one with jitter.
   if (is_slow() && !was_slow && delay_ > kCongestionDelay)
     delayed_round_count_ = kJitterIntervalInRounds;

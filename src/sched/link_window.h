@@ -22,7 +22,8 @@ class LinkWindow {
 
   explicit LinkWindow(Scope scope) : scope_(scope) {}
   // The light users' window on the link of `main_window`. It is larger, and never drains.
-  explicit LinkWindow(const LinkWindow* main_window) : main_window_(main_window), is_tolerant_(true) {}
+  explicit LinkWindow(const LinkWindow* main_window)
+      : main_window_(main_window), is_tolerant_(true) {}
 
   // A tolerant window has the light users' target delay.
   void set_tolerant(bool is_tolerant) { is_tolerant_ = is_tolerant; }

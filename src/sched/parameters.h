@@ -140,7 +140,7 @@ inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.
 inline constexpr double kMaintenanceCpuShare = 0.08;
-inline constexpr double kMinNightlyBytesPerSecond = 30e6;  // Below it, that share is doubled.
+inline constexpr double kMinNightlyBytesPerSecond = 30e6;        // Below it, that share is doubled.
 inline constexpr double kSaturatedNightlyBytesPerSecond = 45e6;  // Twice what a night needs.
 inline constexpr Duration kBackgroundQuantum = 500us;
 

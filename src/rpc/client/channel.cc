@@ -47,13 +47,14 @@ void Channel::reserve_credit(const pb::MethodDeclaration& method, const Message&
 
 void Channel::submit_call(const pb::MethodDeclaration& method, const Message& request,
                           bool is_reservation, PendingCall call) {
-  QueuedCall queued{.call = std::move(call),
-                    .header = {.payload_size = static_cast<uint32_t>(request.ByteSizeLong()),
-                               .type = FrameType::kCall,
-                               .needs_credit = !is_priority_class(method.call_class()),
-                               .method_id = method.id()},
-                    .is_client_lease_call = method.call_class() == pb::CALL_CLASS_LEASE &&
-                                            std::ranges::count(method.roles(), pb::ROLE_ANYONE) > 0};
+  QueuedCall queued{
+      .call = std::move(call),
+      .header = {.payload_size = static_cast<uint32_t>(request.ByteSizeLong()),
+                 .type = FrameType::kCall,
+                 .needs_credit = !is_priority_class(method.call_class()),
+                 .method_id = method.id()},
+      .is_client_lease_call = method.call_class() == pb::CALL_CLASS_LEASE &&
+                              std::ranges::count(method.roles(), pb::ROLE_ANYONE) > 0};
   Result<> result = state_->submit_call(queued, is_reservation ? nullptr : &request);
   if (result) return;
   state_->loop.defer(

@@ -170,7 +170,8 @@ Peer::Notifier ServerConnection::make_notifier() {
     const auto shard = weak_shard.lock();
     if (!shard) return;
     Buffer frame =
-        encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message).value();
+        encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message)
+            .value();
     // Posted even on the shard's thread, to stay behind what other threads have posted.
     shard->post([&shard = *shard, weak_self, session, frame = std::move(frame)]() mutable {
       const auto self = weak_self.lock();
