@@ -24,6 +24,8 @@ constexpr unsigned kProbesPerLookup = 16;
 constexpr Duration kProbeLookupInterval = 1min;
 // A read that waits this long looks for new copies, since busy replies do not list them.
 constexpr Duration kWaitingLookupInterval = 4s;
+// If all copies are silent, it waits for the takeover of the read-write volume.
+constexpr Duration kSilentLookupInterval = 500ms;
 // An open file's release may remain only in the read-write volume. During the handoff of a move,
 // every server that the client knows denies having it. The timeout runs from the last sign of that.
 constexpr Duration kHandoffTimeout = 3s;
@@ -87,8 +89,10 @@ class ReplicaCall : public Waiter {
     while (!result_) {
       const TimePoint now = Clock::now();
       if (now >= next_lookup_time_) {
-        client_.locations->start_refresh(volume_.view.volume, kWaitingLookupInterval);
-        next_lookup_time_ = now + kWaitingLookupInterval / 4;
+        client_.locations->start_refresh(
+            volume_.view.volume,
+            are_all_copies_silent(now) ? kSilentLookupInterval : kWaitingLookupInterval);
+        next_lookup_time_ = now + kSilentLookupInterval;
       }
       add_copies(now);
       for (const Attempt& copy : copies_) update_link_state(*copy.server);
@@ -113,6 +117,12 @@ class ReplicaCall : public Waiter {
     server.health.record_progress(server.channel.get_progress_time());
     server.health.record_activity(server.channel.get_activity_time());
     server.health.set_link_latency(client_.link_latency.get_latency());
+  }
+
+  bool are_all_copies_silent(TimePoint now) const {
+    return std::ranges::all_of(copies_, [now](const Attempt& copy) {
+      return copy.server->channel.get_activity_time() + kWaitingLookupInterval / 2 < now;
+    });
   }
 
   // The read-write volume's server could not look for the release in that volume.

@@ -1,6 +1,5 @@
 #include "sched/credit_pool.h"
 
-#include <bit>
 #include <utility>
 
 namespace cellfs::sched {
@@ -9,10 +8,9 @@ namespace {
 // Over all connections: as much as the speculative calls can carry without credit for bytes.
 constexpr int64_t kServerSpeculativeBytes = kServerSpeculativeCallCount * kKiB;
 
-// Other threads read these variables for every call, so an unchanged value is not written.
-template <typename T>
-void update_atomic(std::atomic<T>& variable, T value) {
-  if (variable != value) variable = value;
+// Other threads read these flags for every call, so an unchanged value is not written.
+void update_flag(std::atomic<bool>& flag, bool value) {
+  if (flag != value) flag = value;
 }
 
 }  // namespace
@@ -20,7 +18,7 @@ void update_atomic(std::atomic<T>& variable, T value) {
 Credits CreditPool::Member::get_allowance() const {
   if (awaits_replies_ || user_->is_over_share || pool_->is_congested_) return {};
   const int64_t max_call_count =
-      std::max(pool_->speculative_call_count_ / pool_->member_count_, kMinSpeculativeCallCount);
+      std::max(pool_->is_link_slow_ ? 0 : kServerSpeculativeCallCount / pool_->member_count_, kMinSpeculativeCallCount);
   return {std::clamp<int64_t>(kMaxGrantCallCount / user_->member_count, 1, max_call_count),
           std::min(kLinkBurstBytes / 2 / user_->member_count,
                    kServerSpeculativeBytes / pool_->member_count_)};
@@ -139,11 +137,8 @@ void CreditPool::apply_confirmation(Route& route, const Confirmation& confirmati
   route.unanswered_probe_time = TimePoint::max();
   // A round's mean would come too late, since the rounds grow as fast as the queue.
   if (sample.send_time == link_window_.get_confirmed_send_time())
-    update_atomic(is_congested_, link_window_.is_congested(sample));
-  if (const LinkCapacity& capacity = link_window_.get_capacity(); capacity.is_measured()) {
-    const int64_t call_count = std::bit_floor<uint64_t>(capacity.get_byte_count() / kCallCostBytes);
-    update_atomic(speculative_call_count_, std::min(call_count, kServerSpeculativeCallCount));
-  }
+    update_flag(is_congested_, link_window_.is_congested(sample));
+  update_flag(is_link_slow_, link_window_.get_capacity().is_under_min_window());
   update_lane(route.user_lane, now);
   update_lane(route.maintenance_lane, now);
 }
@@ -156,7 +151,7 @@ std::optional<Grant> CreditPool::apply_report(Member& member, const CreditReport
   for (const Confirmation& confirmation : report.confirmations)
     apply_confirmation(route, confirmation, now);
   queue_.charge(user.flow, report.cost);
-  update_atomic(user.is_over_share, is_contended(member) && !queue_.is_light(user.flow));
+  update_flag(user.is_over_share, is_contended(member) && !queue_.is_light(user.flow));
 
   const bool had_transfer = has_transfer(member);
   member.granted_.input = get_maximum(member.granted_.input, report.used);

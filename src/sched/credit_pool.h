@@ -135,8 +135,7 @@ class CreditPool {
   TimePoint next_extra_probe_time_;
 
   alignas(64) std::atomic<int64_t> member_count_ = 0;
-  std::atomic<int64_t> speculative_call_count_ =
-      kServerSpeculativeCallCount;  // Less on a slow link.
+  std::atomic<bool> is_link_slow_ = false;
   std::atomic<bool> is_congested_ = false;
 };
 

@@ -13,7 +13,12 @@ class LinkCapacity {
   // Before the first round, the link may be the slowest supported one, of 2 Mbit/s.
   int64_t get_byte_count() const { return byte_count_; }
   double get_bytes_per_second() const { return byte_count_ / to_seconds(kCongestionDelay); }
-  bool is_measured() const { return mean_byte_count_ > 0; }
+  // Whether it exceeds the windows' drain. The expected cost of calls can double the estimate.
+  bool is_fast() const { return get_bytes_per_second() >= 2 * kMinDrainBytesPerSecond; }
+  // False until a queue has shown it.
+  bool is_under_min_window() const {
+    return mean_byte_count_ * to_seconds(kCongestionDelay) < kMinWindowBytes * mean_delay_s_;
+  }
 
   // For a round trip of `duration`, in which `byte_count` in flight has caused `queue_delay`.
   // Jitter can make that negative.

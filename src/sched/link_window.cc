@@ -15,11 +15,9 @@ constexpr Duration kSlowLinkDrainDelay = 200ms;
 
 }  // namespace
 
-// A route's delay may be that of a client which lacks CPU time, so its minimum is fixed.
 int64_t LinkWindow::get_min_size() const {
-  if (scope_ == Scope::kRoute) return kMinWindowBytes;
-  return std::min(main_window_ != nullptr ? kMinLightWindowBytes : kMinWindowBytes,
-                  get_capacity().get_byte_count());
+  const int64_t size = main_window_ != nullptr ? kMinLightWindowBytes : kMinWindowBytes;
+  return is_on_slow_link() ? std::min(size, get_capacity().get_byte_count()) : size;
 }
 
 // The bound keeps a distant client's jitter from allowing a queue for local ones.
@@ -34,10 +32,8 @@ bool LinkWindow::is_congested(const DelaySample& sample) const {
 
 int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
   // The drain would overfill a link that is slower than it, so until the link has proved
-  // faster, it begins only once confirmations have stopped. The capacity also counts the expected
-  // cost of calls, which can double it.
-  const bool is_fast = get_capacity().get_bytes_per_second() >= 2 * kMinDrainBytesPerSecond;
-  const Duration drain_delay = is_fast ? 0s : kSlowLinkDrainDelay;
+  // faster, it begins only once confirmations have stopped.
+  const Duration drain_delay = get_capacity().is_fast() ? 0s : kSlowLinkDrainDelay;
   const TimePoint drain_time =
       std::max({confirmation_time_, sample_time_ + drain_delay, fill_time_ + drain_delay});
   const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - std::min(drain_time, now));
@@ -67,9 +63,8 @@ void LinkWindow::update_jitter(Duration base_round_trip) {
   const bool is_nearly_empty = 2 * round_peak_size_ <= get_min_size();
   empty_round_count_ = is_nearly_empty ? std::min(empty_round_count_ + 1, kDrainRoundCount) : 0;
   if (empty_round_count_ == kDrainRoundCount) {
-    // The first bound keeps one long stall from allowing a long queue. Drains are rare, so each
-    // counts more.
-    jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / (is_draining() ? 4 : 8);
+    // The first bound keeps one long stall from allowing a long queue. Drains are rare, so each counts more.
+    jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / (is_draining() ? 6 : 8);
     // The queue of speculative calls looks like jitter.
     jitter_ = std::min(jitter_, kCongestionDelay);
     idle_delay_ += (delay_ - idle_delay_) / 2;
@@ -100,13 +95,10 @@ void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample
 void LinkWindow::update_capacity(TimePoint now) {
   if (is_draining() || 2 * round_peak_size_ <= get_min_size() || delay_ >= kMaxSlowLinkDelay)
     return;
-  const auto is_slow = [&] {
-    return capacity_.is_measured() && capacity_.get_byte_count() < kMinWindowBytes;
-  };
-  const bool was_slow = is_slow();
+  const bool was_under_min_window = capacity_.is_under_min_window();
   capacity_.record_round(round_peak_size_, delay_ - idle_delay_, now - round_start_time_);
   // Only a drain tells a slow link from one with jitter.
-  if (is_slow() && !was_slow && delay_ > kCongestionDelay)
+  if (capacity_.is_under_min_window() && !was_under_min_window && delay_ > kCongestionDelay)
     delayed_round_count_ = kJitterIntervalInRounds;
 }
 
@@ -134,7 +126,7 @@ void LinkWindow::resize(Duration base_round_trip) {
     size *= 1 + kWindowGrowth * headroom * headroom;
   }
   // A slow link has rounds without a queue, from which the window would grow far beyond it.
-  if (scope_ == Scope::kLink) {
+  if (is_on_slow_link()) {
     const Duration duration = std::max(base_round_trip + target_delay, kCongestionDelay);
     size = std::min(size, get_capacity().get_bytes_per_second() * to_seconds(duration));
   }

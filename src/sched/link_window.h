@@ -58,6 +58,8 @@ class LinkWindow {
   const LinkWindow& get_main_window() const {
     return main_window_ != nullptr ? *main_window_ : *this;
   }
+  // A route's delay may be that of a client which lacks CPU time, so its minimum size is fixed.
+  bool is_on_slow_link() const { return scope_ == Scope::kLink && !get_capacity().is_fast(); }
   int64_t get_min_size() const;
   void update_jitter(Duration base_round_trip);
   Duration get_path_jitter(Duration base_round_trip) const;
