@@ -89,9 +89,9 @@ class ReplicaCall : public Waiter {
     while (!result_) {
       const TimePoint now = Clock::now();
       if (now >= next_lookup_time_) {
-        client_.locations->start_refresh(
-            volume_.view.volume,
-            are_all_copies_silent(now) ? kSilentLookupInterval : kWaitingLookupInterval);
+        client_.locations->start_refresh(volume_.view.volume, are_all_copies_silent(now)
+                                                                  ? kSilentLookupInterval
+                                                                  : kWaitingLookupInterval);
         next_lookup_time_ = now + kSilentLookupInterval;
       }
       add_copies(now);

@@ -18,7 +18,8 @@ void update_flag(std::atomic<bool>& flag, bool value) {
 Credits CreditPool::Member::get_allowance() const {
   if (awaits_replies_ || user_->is_over_share || pool_->is_congested_) return {};
   const int64_t max_call_count =
-      std::max(pool_->is_link_slow_ ? 0 : kServerSpeculativeCallCount / pool_->member_count_, kMinSpeculativeCallCount);
+      std::max(pool_->is_link_slow_ ? 0 : kServerSpeculativeCallCount / pool_->member_count_,
+               kMinSpeculativeCallCount);
   return {std::clamp<int64_t>(kMaxGrantCallCount / user_->member_count, 1, max_call_count),
           std::min(kLinkBurstBytes / 2 / user_->member_count,
                    kServerSpeculativeBytes / pool_->member_count_)};

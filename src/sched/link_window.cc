@@ -63,7 +63,8 @@ void LinkWindow::update_jitter(Duration base_round_trip) {
   const bool is_nearly_empty = 2 * round_peak_size_ <= get_min_size();
   empty_round_count_ = is_nearly_empty ? std::min(empty_round_count_ + 1, kDrainRoundCount) : 0;
   if (empty_round_count_ == kDrainRoundCount) {
-    // The first bound keeps one long stall from allowing a long queue. Drains are rare, so each counts more.
+    // The first bound keeps one long stall from allowing a long queue. Drains are rare, so each
+    // counts more.
     jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / (is_draining() ? 6 : 8);
     // The queue of speculative calls looks like jitter.
     jitter_ = std::min(jitter_, kCongestionDelay);
