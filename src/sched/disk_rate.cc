@@ -9,7 +9,8 @@ void DiskRate::record_paced_cost(int64_t cost, TimePoint now) {
   sample_cost_ += cost;
   const Duration elapsed = now - sample_start_time_;
   if (elapsed < kDiskSampleInterval) return;
-  if (sample_cost_ > kDiskRateBackoff * bytes_per_second_ * to_seconds(elapsed)) {
+  if (delay_time_ < sample_start_time_ &&
+      sample_cost_ > kDiskRateBackoff * bytes_per_second_ * to_seconds(elapsed)) {
     bytes_per_second_ *= 1 + growth_;
     growth_ = std::min(growth_ + kDiskRateAcceleration, kMaxDiskRateGrowth);
   }
@@ -23,29 +24,23 @@ void DiskRate::record_paced_cost(int64_t cost, TimePoint now) {
 void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now) {
   const double delay_seconds = to_seconds(now - start_time) - cost / bytes_per_second_;
   slow_count_ = delay_seconds > to_seconds(kMinDiskDelayLimit) ? slow_count_ + 1 : 0;
-  if (slow_count_ >= min_delayed_count_) {
+  if (slow_count_ >= evidence_.request_count) {
     // A limit that outlasted its cause would hide saturation.
     if (start_time > std::exchange(slow_time_, now) + kMinDiskBackoffInterval)
       delay_limit_seconds_ = to_seconds(kMinDiskDelayLimit);
   }
   delayed_count_ = delay_seconds > delay_limit_seconds_ ? delayed_count_ + 1 : 0;
-  if (delayed_count_ < min_delayed_count_ || start_time <= delay_time_ ||
+  if (delayed_count_ < evidence_.request_count || start_time <= backoff_time_ ||
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
-  const TimePoint previous_time = std::exchange(delay_time_, now);
-  // A saturated device delays requests in every sample, and not soon after a backoff. So a pause
-  // that fits neither has another cause, and the previous one probably had too.
-  if (start_time > previous_time + kDiskSampleInterval &&
-      start_time < previous_time + kMinDiskBackoffInterval) {
-    growth_ = kMaxDiskRateGrowth;
-    return;
-  }
+  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) delay_start_time_ = now;
+  if (now - delay_start_time_ < evidence_.duration) return;
   if (now < backoff_time_ + kMinDiskBackoffInterval)
     delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
   bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);
   growth_ = kMinDiskRateGrowth;
-  backoff_time_ = now;
+  backoff_time_ = delay_start_time_ = now;
 }
 
 }  // namespace cellfs::sched

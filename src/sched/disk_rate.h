@@ -8,13 +8,17 @@ namespace cellfs::sched {
 // in flight would not do: a disk with a provisioned rate is fast until its budget is spent, and
 // then stalls every request. Not thread-safe.
 //
-// The rate grows while it is used, and falls when requests are delayed beyond a limit. Delays that
-// continue have another cause. Isolated ones are then ignored, and others raise the limit until
-// they end.
+// The rate grows while it is used, and falls when requests are delayed beyond a limit. If the
+// delays continue, they have another cause, and the limit rises until they end.
 class DiskRate {
  public:
-  // A delay counts if `min_delayed_count` consecutive requests have it.
-  explicit DiskRate(int min_delayed_count) : min_delayed_count_(min_delayed_count) {}
+  // What shows that the device is saturated, and not just interrupted.
+  struct Evidence {
+    int request_count = 1;  // Of consecutive delayed requests.
+    Duration duration{};    // For which such delays recur in each sample.
+  };
+
+  explicit DiskRate(Evidence evidence) : evidence_(evidence) {}
 
   double get_bytes_per_second() const { return bytes_per_second_; }
 
@@ -24,7 +28,7 @@ class DiskRate {
   void record_latency(TimePoint start_time, int64_t cost, TimePoint now);
 
  private:
-  int min_delayed_count_;
+  Evidence evidence_;
   double bytes_per_second_ = kInitialDiskBytesPerSecond;
   double growth_ = kMaxDiskRateGrowth;
   double delay_limit_seconds_ = to_seconds(kMinDiskDelayLimit);
@@ -33,7 +37,8 @@ class DiskRate {
   int64_t delayed_count_ = 0;  // Of consecutive requests.
   int64_t slow_count_ = 0;     // The same for kMinDiskDelayLimit.
   TimePoint slow_time_ = TimePoint::min();
-  TimePoint delay_time_ = TimePoint::min();  // When the last counted delay ended.
+  TimePoint delay_start_time_;  // Of the series of delays that lasts until delay_time_.
+  TimePoint delay_time_ = TimePoint::min();
   TimePoint backlog_time_ = TimePoint::min();
   TimePoint backoff_time_ = TimePoint::min();
 };

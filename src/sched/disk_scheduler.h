@@ -99,10 +99,10 @@ class DiskScheduler {
   };
 
   struct Queue {
-    Queue(int max_request_count, int64_t min_window_bytes, int min_delayed_count)
+    Queue(int max_request_count, int64_t min_window_bytes, DiskRate::Evidence evidence)
         : max_request_count(max_request_count),
           min_window_bytes(min_window_bytes),
-          rate(min_delayed_count) {}
+          rate(evidence) {}
 
     bool is_idle() const { return light.request_count + heavy.request_count == 0; }
     bool has_room(const InFlight& in_flight, double window_bytes = kMaxDiskWindowBytes) const {
@@ -144,8 +144,8 @@ class DiskScheduler {
   void start_request(Queue& queue, Request& request, TimePoint now);
 
   std::array<Queue, 2> queues_{
-      Queue{kMaxDiskReadCount, kMinReadWindowBytes, kMinDelayedDiskReadCount},
-      Queue{kMaxDiskWriteCount, kMinWriteWindowBytes, /*min_delayed_count=*/1}};
+      Queue{kMaxDiskReadCount, kMinReadWindowBytes, {.request_count = kMinDelayedDiskReadCount}},
+      Queue{kMaxDiskWriteCount, kMinWriteWindowBytes, {.duration = kMinDiskWriteDelayDuration}}};
   std::map<MirrorId, Mirror> mirrors_;    // Never removed: there is at most one for each server.
   std::array<LightUser, 2> light_users_;  // The latest first.
 };

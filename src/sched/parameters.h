@@ -116,7 +116,7 @@ inline constexpr int64_t kMaxDiskWindowBytes = 8 * kMiB;
 // Paced requests may fill this much of the paced rate, with a minimum size for each.
 inline constexpr Duration kDiskWindowDuration = 8ms;
 inline constexpr int64_t kMinReadWindowBytes = 100 * kKiB;
-inline constexpr int64_t kMinWriteWindowBytes = 8 * kKiB;
+inline constexpr int64_t kMinWriteWindowBytes = 2 * kKiB;
 // Heavy users' writes that one standby's server has not confirmed. See MirrorWindow.
 inline constexpr Duration kTargetMirrorDelay = 30ms;
 inline constexpr int64_t kMinMirrorWindowBytes = kMiB;
@@ -136,6 +136,8 @@ inline constexpr double kDiskRateBackoff = 0.75;
 inline constexpr Duration kMinDiskDelayLimit = 5ms;
 // A busy device delays every read, and a thread's wait for a CPU only one.
 inline constexpr int kMinDelayedDiskReadCount = 4;
+// A sync also waits for the file system and for other files' data. Such pauses do not recur.
+inline constexpr Duration kMinDiskWriteDelayDuration = 150ms;
 inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.

@@ -36,7 +36,7 @@ class CommitApplier {
 
   std::mutex mutex_;
   std::unordered_map<VolumeId, std::shared_ptr<Inflow>> inflows_;  // Guarded by mutex_.
-  LoopThread heavy_thread_{"heavy-commits"};
+  LoopThread heavy_thread_{"heavy-apply"};
 };
 
 std::unexpected<Error> make_detached_error(uint64_t volume_id);

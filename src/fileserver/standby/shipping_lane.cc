@@ -1,0 +1,144 @@
+#include "fileserver/standby/shipping_lane.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "fileserver/jobs/pull.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 1600ms;
+constexpr Duration kDeadlineCheckInterval = 20ms;
+constexpr Duration kShipTimeout = 10s;
+constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kMaxBatchBytes = 2 * kMiB;
+constexpr size_t kMaxLightBatchCount = 64;  // In flight.
+constexpr size_t kMaxHeavyBatchCount = 16;
+// While a batch is in flight, the next one collects commits for at most this long. A batch costs
+// both servers more CPU time than several commits do.
+constexpr Duration kLightBatchInterval = 400us;
+constexpr Duration kHeavyBatchInterval = 2ms;
+
+Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) {
+  if (!reply) return std::unexpected(reply.error());
+  if (index >= reply->errors_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the reply has only {} results",
+                      reply->errors_size());
+  }
+  if (reply->errors(index).code() == 0) return {};
+  return std::unexpected(from_proto(reply->errors(index)));
+}
+
+}  // namespace
+
+void ShippingLane::add_shipment(ShipmentPtr shipment) {
+  {
+    const std::scoped_lock lock(mutex_);
+    added_shipments_.push_back(std::move(shipment));
+    if (std::exchange(is_collection_scheduled_, true)) return;
+  }
+  loop_.post([this] { collect_shipments(); });
+}
+
+void ShippingLane::collect_shipments() {
+  std::vector<ShipmentPtr> shipments;
+  {
+    const std::scoped_lock lock(mutex_);
+    shipments.swap(added_shipments_);
+    is_collection_scheduled_ = !shipments.empty();
+  }
+  if (shipments.empty()) return collection_timer_.cancel();
+  const TimePoint now = Clock::now();
+  for (ShipmentPtr& shipment : shipments) {
+    if (!shipment->is_active) continue;
+    if (shipment->mirror->has_failed()) {
+      options_.on_change(shipment->volume);
+    } else if (!options_.is_heavy && shipment->mirror->is_backlog_heavy()) {
+      options_.on_backlog(std::move(shipment));
+    } else if (!shipment->has_run.exchange(true)) {
+      deadlines_[shipment] = now + kConfirmationTimeout;
+      queue_.push_back(std::move(shipment));
+    }
+  }
+  start_batches();
+  collection_timer_.start_at(now + (options_.is_heavy ? kHeavyBatchInterval : kLightBatchInterval),
+                             [this] { collect_shipments(); });
+  if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
+}
+
+void ShippingLane::start_batches() {
+  const size_t max_batch_count = options_.is_heavy ? kMaxHeavyBatchCount : kMaxLightBatchCount;
+  while (!queue_.empty() && batch_count_ < max_batch_count) {
+    ++batch_count_;
+    spawn_task(ship_batch(), [this] {
+      --batch_count_;
+      start_batches();
+      if (batch_count_ == 0) collect_shipments();  // A lone writer does not wait for the timer.
+    });
+  }
+}
+
+Task<> ShippingLane::ship_batch() {
+  pb::ShipCommits::Request request;
+  request.set_is_heavy(options_.is_heavy);
+  std::vector<ShipmentPtr> batch;
+  for (size_t byte_count = 0; !queue_.empty() && byte_count < kMaxBatchBytes;
+       queue_.pop_front()) {
+    const Shipment& shipment = *batch.emplace_back(std::move(queue_.front()));
+    auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes);
+    pb::ShipCommits::Run& run = *request.add_runs();
+    run.set_volume_id(std::to_underlying(shipment.volume));
+    run.set_attachment_id(shipment.attachment_id);
+    run.set_first_sequence(first_sequence);
+    for (std::string& commit : commits) {
+      byte_count += commit.size();
+      run.add_commits(std::move(commit));
+    }
+  }
+  if (!channel_) channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
+  const auto reply =
+      co_await channel_->call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+  std::vector<ShipmentPtr> repeated;
+  for (int index = 0; index < request.runs_size(); ++index) {
+    const Result<> result = get_run_result(reply, index);
+    if (!result && is_transient(result.error()) && batch[index]->is_active) {
+      repeated.push_back(batch[index]);
+    } else {
+      finish_run(batch[index], request.runs(index), result);
+    }
+  }
+  if (repeated.empty()) co_return;
+  co_await loop_.sleep_for(kRetryDelay);
+  queue_.insert(queue_.end(), repeated.begin(), repeated.end());
+}
+
+void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
+                               const Result<>& result) {
+  deadlines_.erase(shipment);
+  shipment->has_run = false;  // First, so that no notification of the mirror is ignored.
+  if (!shipment->is_active) return;
+  volume::CommitMirror& mirror = *shipment->mirror;
+  if (!result) {
+    log_warning("{} refused a commit of volume {}: {}", shipment->standby.name, run.volume_id(),
+                result.error().message);
+    return mirror.mark_failed();
+  }
+  const auto progress = mirror.confirm_commits(run.first_sequence() + run.commits_size() - 1);
+  if (shipment->is_overdue.exchange(false) || progress.has_caught_up) options_.on_change(shipment->volume);
+  if (progress.has_backlog) options_.on_backlog(shipment);
+}
+
+void ShippingLane::check_deadlines() {
+  const TimePoint now = Clock::now();
+  for (const auto& [shipment, deadline] : deadlines_) {
+    if (now < deadline || shipment->is_overdue.exchange(true)) continue;
+    log_warning("{} has not confirmed a commit of volume {} in {} ms", shipment->standby.name,
+                std::to_underlying(shipment->volume), to_milliseconds(kConfirmationTimeout));
+    options_.on_change(shipment->volume);
+  }
+  if (!deadlines_.empty())
+    deadline_timer_.start_at(now + kDeadlineCheckInterval, [this] { check_deadlines(); });
+}
+
+}  // namespace cellfs::fileserver

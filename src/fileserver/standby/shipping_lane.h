@@ -1,0 +1,71 @@
+// Sends the commits of one class, light or heavy, to one standby server, in common batches.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "proto/standby.pb.h"
+#include "rpc/client/channel.h"
+#include "volume/commit_mirror.h"
+
+namespace cellfs::fileserver {
+
+// The commits of one attachment. Its plain fields are constant once it has a mirror.
+struct Shipment {
+  VolumeId volume{};
+  uint64_t attachment_id = 0;
+  Endpoint standby;
+  std::shared_ptr<volume::CommitMirror> mirror;
+  std::atomic<bool> is_active = false;   // Clearing it ends the shipment.
+  std::atomic<bool> is_overdue = false;  // The standby has not confirmed a commit in time.
+  // It is in a lane's queue or batch. One run at a time keeps the volume's commits in order.
+  std::atomic<bool> has_run = false;
+};
+
+using ShipmentPtr = std::shared_ptr<Shipment>;
+
+// Has a connection of its own. Only add_shipment is thread-safe; the rest runs on the loop.
+class ShippingLane {
+ public:
+  struct Options {
+    rpc::Credentials credentials;
+    Endpoint server;
+    bool is_heavy = false;
+    std::function<void(VolumeId)> on_change;      // See CommitShipper.
+    std::function<void(ShipmentPtr)> on_backlog;  // The shipment needs a lane again.
+  };
+
+  ShippingLane(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
+
+  // For a shipment whose mirror has a backlog or has failed.
+  void add_shipment(ShipmentPtr shipment);
+
+ private:
+  void collect_shipments();
+  void start_batches();
+  Task<> ship_batch();
+  void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
+                  const Result<>& result);
+  void check_deadlines();
+
+  EventLoop& loop_;
+  const Options options_;
+  std::optional<rpc::Channel> channel_;
+  std::deque<ShipmentPtr> queue_;
+  size_t batch_count_ = 0;                                // In flight.
+  std::unordered_map<ShipmentPtr, TimePoint> deadlines_;  // Of those in queue_ or in a batch.
+  Timer collection_timer_{loop_};
+  Timer deadline_timer_{loop_};
+
+  std::mutex mutex_;  // Guards the rest.
+  std::vector<ShipmentPtr> added_shipments_;
+  bool is_collection_scheduled_ = false;
+};
+
+}  // namespace cellfs::fileserver
