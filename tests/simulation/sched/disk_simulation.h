@@ -32,6 +32,7 @@ class DiskSimulation {
     int64_t byte_count = 0;
     int refusal_count = 0;
     Duration max_wait{};
+    Duration max_response_time{};  // Until a refusal or the end.
   };
 
   explicit DiskSimulation(DiskModel model) : disk(model) {}
@@ -40,15 +41,16 @@ class DiskSimulation {
       delete static_cast<Request*>(request);
   }
 
-  // 500 users, whose reads of 16 KiB arrive at random.
-  void add_light_users(double reads_per_second) {
-    const double gap_seconds = std::exponential_distribution(reads_per_second)(random_);
+  // 500 users, whose requests of 16 KiB arrive at random.
+  void add_light_users(double requests_per_second, DiskDirection direction = DiskDirection::kRead,
+                       MirrorId mirror = 0) {
+    const double gap_seconds = std::exponential_distribution(requests_per_second)(random_);
     events_.emplace(now_ + to_duration(gap_seconds), [=, this] {
-      const DiskDemand demand{static_cast<DiskAccountId>(1000 + random_() % 500),
-                              DiskDirection::kRead, 16 * kKiB};
+      const DiskDemand demand{static_cast<DiskAccountId>(1000 + random_() % 500), direction,
+                              16 * kKiB, false, mirror};
       submit(make_request(demand, demand.byte_count),
              [this, start_time = now_] { light_latencies_.push_back(now_ - start_time); });
-      add_light_users(reads_per_second);
+      add_light_users(requests_per_second, direction, mirror);
     });
   }
 
@@ -96,6 +98,9 @@ class DiskSimulation {
 
   DiskModel disk;
   bool are_writes_stuck = false;
+  // Each mirror confirms heavy requests in order at this rate, and light ones at once. At 0, it
+  // confirms nothing.
+  std::map<MirrorId, double> mirror_bytes_per_second;
   std::map<DiskAccountId, Usage> usage;
 
  private:
@@ -113,8 +118,9 @@ class DiskSimulation {
   }
 
   Request* make_request(const DiskDemand& demand, int64_t device_bytes) const {
-    return new Request{
-        DiskScheduler::Request(demand), {demand.account, demand.direction, device_bytes}, now_};
+    DiskDemand transfer = demand;
+    transfer.byte_count = device_bytes;
+    return new Request{DiskScheduler::Request(demand), transfer, now_};
   }
 
   void submit(Request* request, std::function<void()> on_done) {
@@ -126,6 +132,7 @@ class DiskSimulation {
   Usage& record_wait(const Request& request) {
     Usage& result = usage[request.transfer.account];
     result.max_wait = std::max(result.max_wait, now_ - request.arrival_time);
+    result.max_response_time = std::max(result.max_response_time, result.max_wait);
     return result;
   }
 
@@ -139,10 +146,27 @@ class DiskSimulation {
     events_.emplace(schedule_transfer(part) + request->cpu_wait, [this, request] {
       if (request->transfer.direction == DiskDirection::kWrite)
         scheduler_.record_device_write(request->start_time, request->transfer.byte_count, now_);
-      scheduler_.finish_request(*request, request->transfer.byte_count, now_);
-      usage[request->transfer.account].byte_count += request->transfer.byte_count;
-      request->on_done();
+      scheduler_.finish_transfer(*request, request->transfer.byte_count, now_);
+      if (request->transfer.mirror == 0) return finish(*request);
+      events_.emplace(schedule_confirmation(*request), [this, request] { finish(*request); });
     });
+  }
+
+  void finish(Request& request) {
+    scheduler_.finish_request(request, request.transfer.byte_count, now_);
+    Usage& result = usage[request.transfer.account];
+    result.byte_count += request.transfer.byte_count;
+    result.max_response_time = std::max(result.max_response_time, now_ - request.arrival_time);
+    request.on_done();
+  }
+
+  TimePoint schedule_confirmation(const Request& request) {
+    const double bytes_per_second = mirror_bytes_per_second.at(request.transfer.mirror);
+    if (bytes_per_second == 0) return TimePoint::max();
+    if (request.is_light()) return now_;
+    TimePoint& time = mirror_idle_times_[request.transfer.mirror];
+    time = std::max(time, now_) + to_duration(request.transfer.byte_count / bytes_per_second);
+    return time + 2ms;
   }
 
   // Returns its completion time.
@@ -168,6 +192,7 @@ class DiskSimulation {
   TimePoint now_{1h};
   std::multimap<TimePoint, std::function<void()>> events_;
   std::vector<Duration> light_latencies_;
+  std::map<MirrorId, TimePoint> mirror_idle_times_;
   TimePoint idle_time_ = now_;
   TimePoint pause_time_ = now_;
   TimePoint refill_time_ = now_;

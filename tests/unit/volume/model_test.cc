@@ -289,11 +289,14 @@ class MirrorTest : public ModelTest {
   void ship_commits() {
     ASSERT_OK(volume_->mutate_and_wait({}));
     const auto [first_sequence, records] = mirror_->copy_backlog(SIZE_MAX);
-    for (const std::string& record : records) {
-      pb::MirroredCommit commit;
-      ASSERT_TRUE(commit.ParseFromString(record));
-      ASSERT_OK(standby_->mutate_and_wait(
-          [&](Transaction& transaction) { return apply_commit(transaction, commit); }));
+    const std::vector<std::string_view> commits(records.begin(), records.end());
+    for (std::span<const std::string_view> rest = commits; !rest.empty();) {
+      const size_t run_length = std::min<size_t>(rest.size(), 1 + choose_below(3) * choose_below(50));
+      ASSERT_OK(standby_->mutate_and_wait([&](Transaction& transaction) -> Result<> {
+        TRY_ASSIGN(const size_t count, apply_commits(transaction, rest.first(run_length)));
+        rest = rest.subspan(count);
+        return {};
+      }));
     }
     mirror_->confirm_commits(first_sequence + records.size() - 1);
     ASSERT_FALSE(mirror_->has_failed());

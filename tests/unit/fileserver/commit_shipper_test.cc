@@ -1,0 +1,119 @@
+#include "fileserver/standby/commit_shipper.h"
+
+#include "unit/rpc/rpc_fixture.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+// The test answers for the standby. The light lane runs on its thread, inside wait_until.
+class CommitShipperTest : public rpc::RpcTest {
+ protected:
+  struct Batch {
+    rpc::Call call;
+    pb::ShipCommits::Request request;
+  };
+
+  CommitShipperTest() {
+    pb::MethodDeclaration method = rpc::get_declaration<pb::ShipCommits>();
+    *method.mutable_roles() = rpc::kEcho.roles();
+    server_->add_raw_handler(method, [this](rpc::Call call, std::string_view payload) {
+      call.mark_parked();
+      const std::scoped_lock lock(mutex_);
+      batches_.emplace_back(std::move(call),
+                            get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload)));
+    });
+    start_server();
+  }
+
+  // With one commit, whose local sync has ended.
+  ShipmentPtr start_shipment(uint64_t volume, bool is_heavy, size_t byte_count = 100) {
+    ShipmentPtr shipment = shipper_.create_shipment(VolumeId{volume}, 1, endpoint_);
+    shipment->mirror->make_synchronous();
+    add_commit(*shipment, is_heavy, byte_count);
+    shipper_.start_shipment(shipment);
+    return shipment;
+  }
+
+  void add_commit(Shipment& shipment, bool is_heavy, size_t byte_count = 100) {
+    shipment.mirror->add_commit(
+        std::string(byte_count, 'x'), [this](const auto&) { ++completed_count_; }, is_heavy)(1);
+  }
+
+  Batch take_batch() {
+    std::optional<Batch> batch;
+    wait_until([&] {
+      const std::scoped_lock lock(mutex_);
+      if (batches_.empty()) return false;
+      batch = std::move(batches_.front());
+      batches_.pop_front();
+      return true;
+    });
+    return *std::move(batch);
+  }
+
+  void confirm_batch(Batch batch) {
+    pb::ShipCommits::Reply reply;
+    int expected_count = completed_count_;
+    for (const auto& run : batch.request.runs()) {
+      reply.add_errors();
+      expected_count += run.commits_size();
+    }
+    batch.call.send_reply(reply);
+    wait_until([&] { return completed_count_ == expected_count; });
+  }
+
+  std::deque<Batch> batches_;
+  std::atomic<int> completed_count_ = 0;
+  CommitShipper shipper_{loop_, {tls_, "7"}, [](VolumeId) {}};
+};
+
+TEST_F(CommitShipperTest, LightCommitPassesUnconfirmedHeavyOnes) {
+  std::vector<ShipmentPtr> shipments;
+  std::vector<Batch> heavy_batches;
+  for (uint64_t volume = 1; volume <= 16; ++volume) {
+    shipments.push_back(start_shipment(volume, /*is_heavy=*/true));
+    EXPECT_TRUE(heavy_batches.emplace_back(take_batch()).request.is_heavy());
+  }
+  shipments.push_back(start_shipment(17, /*is_heavy=*/true));
+  shipments.push_back(start_shipment(18, /*is_heavy=*/false));
+  Batch light = take_batch();
+  EXPECT_FALSE(light.request.is_heavy());
+  ASSERT_EQ(light.request.runs_size(), 1);
+  EXPECT_EQ(light.request.runs(0).volume_id(), 18);
+  confirm_batch(std::move(light));
+  EXPECT_EQ(completed_count_, 1);
+
+  for (Batch& batch : heavy_batches) confirm_batch(std::move(batch));
+  confirm_batch(take_batch());
+  EXPECT_EQ(completed_count_, 18);
+}
+
+TEST_F(CommitShipperTest, VolumeKeepsItsOrderAcrossLanes) {
+  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false);
+  Batch first = take_batch();
+  add_commit(*shipment, /*is_heavy=*/true);
+  add_commit(*shipment, /*is_heavy=*/false);
+  confirm_batch(std::move(first));
+
+  Batch second = take_batch();
+  EXPECT_TRUE(second.request.is_heavy());
+  EXPECT_EQ(second.request.runs(0).first_sequence(), 2);
+  EXPECT_EQ(second.request.runs(0).commits_size(), 2);
+  add_commit(*shipment, /*is_heavy=*/false);
+  confirm_batch(std::move(second));
+
+  Batch third = take_batch();
+  EXPECT_FALSE(third.request.is_heavy());
+  EXPECT_EQ(third.request.runs(0).first_sequence(), 4);
+  confirm_batch(std::move(third));
+}
+
+TEST_F(CommitShipperTest, LargeBacklogOfLightUsersIsHeavy) {
+  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false, kMiB);
+  Batch batch = take_batch();
+  EXPECT_TRUE(batch.request.is_heavy());
+  confirm_batch(std::move(batch));
+}
+
+}  // namespace
+}  // namespace cellfs::fileserver
