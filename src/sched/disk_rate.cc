@@ -34,8 +34,14 @@ void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now)
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
-  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) delay_start_time_ = now;
-  if (now - delay_start_time_ < evidence_.duration) return;
+  const TimePoint previous_time = std::exchange(delay_time_, now);
+  if (start_time > previous_time + kDiskSampleInterval) delay_start_time_ = now;
+  if (start_time < previous_time + kQuietDiskDuration &&
+      now - delay_start_time_ < evidence_.duration) {
+    // The last backoff has not ended the delays, so it was needless.
+    if (delay_start_time_ == now) growth_ = kMaxDiskRateGrowth;
+    return;
+  }
   if (now < backoff_time_ + kMinDiskBackoffInterval)
     delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
   bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);

@@ -15,7 +15,8 @@ class DiskRate {
   // What shows that the device is saturated, and not just interrupted.
   struct Evidence {
     int request_count = 1;  // Of consecutive delayed requests.
-    Duration duration{};    // For which such delays recur in each sample.
+    // For which such delays recur in each sample. The first one on a quiet disk needs none.
+    Duration duration{};
   };
 
   explicit DiskRate(Evidence evidence) : evidence_(evidence) {}

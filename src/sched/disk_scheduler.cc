@@ -44,8 +44,10 @@ void DiskScheduler::finish_request(Request& request, int64_t byte_count, TimePoi
                                     mirror.heavy.byte_count + cost);
   // Not for each request, because hundreds of accounts may wait.
   if (4 * mirror.heavy.byte_count > 3 * mirror.window.get_size()) return;
-  for (Account* account : mirror.suspended_accounts)
+  for (Account* account : mirror.suspended_accounts) {
+    account->awaited_mirror = nullptr;
     queue.requests.set_suspended(account->flow, false);
+  }
   mirror.suspended_accounts.clear();
 }
 
@@ -147,11 +149,9 @@ void DiskScheduler::suspend_for_full_mirrors(Queue& queue) {
   while (queue.requests.has_next()) {
     const auto& request = static_cast<const Request&>(queue.requests.peek_next());
     Mirror* mirror = request.mirror_;
-    if (mirror == nullptr || mirror->heavy.byte_count < mirror->window.get_size() ||
-        can_start_as_light(queue, request)) {
-      return;
-    }
-    mirror->suspended_accounts.insert(request.account_);
+    if (mirror == nullptr || mirror->has_heavy_room() || can_start_as_light(queue, request)) return;
+    if (std::exchange(request.account_->awaited_mirror, mirror) != mirror)
+      mirror->suspended_accounts.push_back(request.account_);
     queue.requests.set_suspended(request.account_->flow, true);
   }
 }

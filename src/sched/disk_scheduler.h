@@ -2,9 +2,9 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "sched/disk_demand.h"
 #include "sched/disk_rate.h"
@@ -88,14 +88,20 @@ class DiskScheduler {
 
     FairQueue::Flow flow;
     InFlight in_flight;
+    const Mirror* awaited_mirror = nullptr;  // The last one that has listed it.
     double cost_ratio = 1;  // A moving mean of the real cost over the demanded bytes.
   };
 
   struct Mirror {
+    // Nobody overtakes the suspended accounts.
+    bool has_heavy_room() const {
+      return heavy.byte_count < window.get_size() && suspended_accounts.empty();
+    }
+
     InFlight light;
     InFlight heavy;
     MirrorWindow window;
-    boost::unordered_flat_set<Account*> suspended_accounts;  // Until the window has room.
+    std::vector<Account*> suspended_accounts;  // In their order, until the window has room.
   };
 
   struct Queue {

@@ -138,6 +138,7 @@ inline constexpr Duration kMinDiskDelayLimit = 5ms;
 inline constexpr int kMinDelayedDiskReadCount = 4;
 // A sync also waits for the file system and for other files' data. Such pauses do not recur.
 inline constexpr Duration kMinDiskWriteDelayDuration = 150ms;
+inline constexpr Duration kQuietDiskDuration = 3s;
 inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.

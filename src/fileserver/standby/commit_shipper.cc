@@ -2,6 +2,13 @@
 
 namespace cellfs::fileserver {
 
+CommitShipper::~CommitShipper() { run_blocking(heavy_thread_.get_loop(), destroy_heavy_lanes()); }
+
+Task<> CommitShipper::destroy_heavy_lanes() {
+  heavy_lanes_.clear();
+  co_return;
+}
+
 ShipmentPtr CommitShipper::create_shipment(VolumeId volume, uint64_t attachment_id,
                                            Endpoint standby) {
   auto shipment = std::make_shared<Shipment>(volume, attachment_id, std::move(standby));

@@ -24,6 +24,7 @@ class CommitShipper {
       : light_loop_(light_loop),
         credentials_(std::move(credentials)),
         on_change_(std::move(on_change)) {}
+  ~CommitShipper();  // No mirror may get further commits.
 
   // Its mirror only queues commits until start_shipment.
   ShipmentPtr create_shipment(VolumeId volume, uint64_t attachment_id, Endpoint standby);
@@ -32,6 +33,7 @@ class CommitShipper {
  private:
   sched::MirrorId get_mirror_id(const Endpoint& server);
   void add_to_lane(ShipmentPtr shipment);
+  Task<> destroy_heavy_lanes();
 
   EventLoop& light_loop_;
   LoopThread heavy_thread_{"heavy-mirror"};

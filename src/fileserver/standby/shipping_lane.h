@@ -56,16 +56,17 @@ class ShippingLane {
 
   EventLoop& loop_;
   const Options options_;
-  std::optional<rpc::Channel> channel_;
   std::deque<ShipmentPtr> queue_;
   size_t batch_count_ = 0;                                // In flight.
   std::unordered_map<ShipmentPtr, TimePoint> deadlines_;  // Of those in queue_ or in a batch.
   Timer collection_timer_{loop_};
   Timer deadline_timer_{loop_};
 
-  std::mutex mutex_;  // Guards the rest.
+  std::mutex mutex_;  // Guards the next two.
   std::vector<ShipmentPtr> added_shipments_;
   bool is_collection_scheduled_ = false;
+
+  std::optional<rpc::Channel> channel_;  // Last, because its destructor resumes the batches.
 };
 
 }  // namespace cellfs::fileserver
