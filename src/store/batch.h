@@ -54,6 +54,9 @@ class Batch {
   void retain_blob(const BlobPointer& blob) { add({OperationType::kRetain, {}, as_bytes(blob)}); }
   void release_blob(const BlobPointer& blob) { add({OperationType::kRelease, {}, as_bytes(blob)}); }
 
+  // The callbacks of later batches without this mark may precede its own. See CommitCompleter.
+  void mark_heavy() { is_heavy_ = true; }
+
   std::string_view get_operations() const { return operations_; }
   const std::vector<SegmentPin>& get_pins() const { return pins_; }
   uint64_t get_logged_bytes() const { return operations_.size() + log_blob_bytes_; }
@@ -81,6 +84,7 @@ class Batch {
   uint64_t log_blob_bytes_ = 0;
   uint64_t bulk_blob_bytes_ = 0;
   uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
+  bool is_heavy_ = false;
 };
 
 }  // namespace cellfs::store

@@ -51,12 +51,11 @@ AppendedBlob SegmentWriter::append_blob(const BlobOwner& owner, std::string_view
   return {frame.builder.add_blob(owner, data, checksum), frame.pin, next_frame_.position};
 }
 
-void SegmentWriter::append_commit(std::string_view operations, std::vector<SegmentPin> pins,
-                                  CommitCallback callback) {
+void SegmentWriter::append_commit(std::string_view operations, PendingCommit commit) {
   std::unique_lock lock(mutex_);
   PendingFrame& frame = get_open_frame();
   frame.builder.add_operations(operations);
-  frame.commits.push_back({std::move(pins), std::move(callback)});
+  frame.commits.push_back(std::move(commit));
   if (is_flush_requested_.exchange(true)) return;
   lock.unlock();
   has_work_.notify_one();
@@ -68,7 +67,12 @@ void SegmentWriter::request_flush() {
   has_work_.notify_one();
 }
 
-void SegmentWriter::wait_for_callbacks() { const std::lock_guard lock(completion_mutex_); }
+void SegmentWriter::wait_for_callbacks() {
+  {
+    const std::lock_guard lock(completion_mutex_);
+  }
+  completer_.wait_for_callbacks();
+}
 
 Duration SegmentWriter::get_write_wait() const {
   const TimePoint now = Clock::now();
@@ -129,10 +133,9 @@ void SegmentWriter::run() {
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;
     if (!status) position = make_error(ErrorCode::kOutcomeUnknown, "{}", status.error().message);
-    for (PendingCommit& commit : frame->commits) commit.callback(position);
+    completer_.complete_commits(frame->commits, position);
     completion_lock.unlock();
     needs_confirmation = !frame->builder.get_operations().empty();
-    frame->commits.clear();
     frame->pin.reset();
     leave_busy_cpu(Clock::now());
 

@@ -5,15 +5,13 @@
 #include <functional>
 #include <thread>
 
+#include "store/commit_completer.h"
 #include "store/disk_queue.h"
 #include "store/disk_space.h"
 #include "store/frame.h"
 #include "store/segment_set.h"
 
 namespace cellfs::store {
-
-// Gets the durable position, or kOutcomeUnknown.
-using CommitCallback = std::move_only_function<void(const Result<uint64_t>&)>;
 
 struct AppendedBlob {
   BlobPointer pointer;
@@ -41,9 +39,8 @@ class SegmentWriter {
 
   // The blob is written with the next commit or flush.
   AppendedBlob append_blob(const BlobOwner& owner, std::string_view data, uint64_t checksum);
-  // Callbacks run in order. `pins` are held until then.
-  void append_commit(std::string_view operations, std::vector<SegmentPin> pins,
-                     CommitCallback callback);
+  // CommitCompleter describes the order of the callbacks.
+  void append_commit(std::string_view operations, PendingCommit commit);
   void request_flush();
   // Continues in a new segment, so that the current one can be cleaned.
   void rotate_segment();
@@ -54,11 +51,6 @@ class SegmentWriter {
   Duration get_write_wait() const;
 
  private:
-  struct PendingCommit {
-    std::vector<SegmentPin> pins;
-    CommitCallback callback;
-  };
-
   struct PendingFrame {
     FrameBuilder builder;
     SegmentPin pin;
@@ -81,7 +73,7 @@ class SegmentWriter {
   DiskQueue& disk_queue_;
   const Options options_;
 
-  std::mutex completion_mutex_;  // Held from on_frame_done until the last callback has run.
+  std::mutex completion_mutex_;  // Held from on_frame_done until completer_ has the commits.
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::optional<std::string> previous_operations_;  // Of the last closed frame of the log.
@@ -100,6 +92,7 @@ class SegmentWriter {
   uint64_t file_size_ = 0;
   size_t mean_frame_bytes_ = 0;  // A moving mean.
 
+  CommitCompleter completer_;
   std::thread thread_;
 };
 

@@ -113,18 +113,19 @@ Result<> Store::commit_and_wait(Batch batch) {
 void Store::submit_to_log(WaitingCommit commit) {
   if (has_failed_) {
     // The batch may refer to bulk blobs that were not written. Its callback keeps its order.
-    log_writer_->append_commit(
-        {}, {}, [this, callback = std::move(commit.callback)](const auto&) mutable {
-          callback(make_error(ErrorCode::kOutcomeUnknown, "{}", check_health().error().message));
-        });
+    auto report_failure = [this, callback = std::move(commit.callback)](const auto&) mutable {
+      callback(make_error(ErrorCode::kOutcomeUnknown, "{}", check_health().error().message));
+    };
+    log_writer_->append_commit({}, {{}, std::move(report_failure), commit.batch.is_heavy_});
     return;
   }
   if (!commit.batch.patched_values_.empty()) {
     const std::lock_guard lock(patch_mutex_);
     std::ranges::move(commit.batch.patched_values_, std::back_inserter(submitted_patched_values_));
   }
-  log_writer_->append_commit(commit.batch.get_operations(), std::move(commit.batch.pins_),
-                             std::move(commit.callback));
+  log_writer_->append_commit(
+      commit.batch.get_operations(),
+      {std::move(commit.batch.pins_), std::move(commit.callback), commit.batch.is_heavy_});
 }
 
 void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result) {

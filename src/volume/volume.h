@@ -45,7 +45,7 @@ struct Mutation {
   bool is_long_running = false;
   // Charged for the logged bytes. While checkpoints lag, the heaviest users get kBusy.
   std::optional<PrincipalId> user;
-  bool is_heavy = false;  // A mirror sends it apart from the commits of light users.
+  bool is_heavy = false;  // Other volumes' light commits overtake it, here and in a mirror.
   // Optional. Runs before on_done, when this disk has done its part and a mirror may still delay
   // it.
   std::move_only_function<void(uint64_t logged_bytes)> on_mirror_wait;

@@ -153,6 +153,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   VolumeInfo latest_info_;
   InodeId first_new_inode_;  // This one and all later ones are from the latest epoch.
   bool is_stored_;
+  bool is_last_commit_heavy_ = false;
   std::shared_ptr<CommitMirror> mirror_;  // With one, "durable" means in both copies.
 
   std::atomic<sched::MirrorId> mirror_id_ = 0;

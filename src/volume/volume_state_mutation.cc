@@ -208,6 +208,11 @@ void VolumeState::submit_batch(Mutation& mutation, store::Batch batch, std::stri
       on_synced(position);
     };
   }
+  // The volume's commits must be published in order. `batch` itself may count as pending.
+  const size_t own_count = batch.get_operations().empty() ? 0 : 1;
+  is_last_commit_heavy_ =
+      mutation.is_heavy || (is_last_commit_heavy_ && pending_commit_count_ > own_count);
+  if (is_last_commit_heavy_) batch.mark_heavy();
   get_store().commit(std::move(batch), id_, std::move(callback));
 }
 

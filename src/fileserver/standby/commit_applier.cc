@@ -54,7 +54,8 @@ struct CommitApplier::Run : std::enable_shared_from_this<Run> {
         {.body = std::bind_front(&Run::apply_commits, this),
          .on_done = std::bind_front(&Run::finish_transaction, shared_from_this()),
          .is_long_running = is_continuation || byte_count > kMaxInlineRunBytes ||
-                            message.commits_size() > kMaxInlineCommitCount});
+                            message.commits_size() > kMaxInlineCommitCount,
+         .is_heavy = batch->request.is_heavy()});
   }
 
   Result<std::string> apply_commits(volume::Transaction& transaction) {

@@ -83,8 +83,7 @@ Task<> ShippingLane::ship_batch() {
   pb::ShipCommits::Request request;
   request.set_is_heavy(options_.is_heavy);
   std::vector<ShipmentPtr> batch;
-  for (size_t byte_count = 0; !queue_.empty() && byte_count < kMaxBatchBytes;
-       queue_.pop_front()) {
+  for (size_t byte_count = 0; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
     const Shipment& shipment = *batch.emplace_back(std::move(queue_.front()));
     auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes);
     pb::ShipCommits::Run& run = *request.add_runs();
@@ -97,8 +96,7 @@ Task<> ShippingLane::ship_batch() {
     }
   }
   if (!channel_) channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
-  const auto reply =
-      co_await channel_->call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+  const auto reply = co_await channel_->call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
   std::vector<ShipmentPtr> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
@@ -114,7 +112,7 @@ Task<> ShippingLane::ship_batch() {
 }
 
 void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
-                               const Result<>& result) {
+                              const Result<>& result) {
   deadlines_.erase(shipment);
   shipment->has_run = false;  // First, so that no notification of the mirror is ignored.
   if (!shipment->is_active) return;
@@ -125,7 +123,8 @@ void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits
     return mirror.mark_failed();
   }
   const auto progress = mirror.confirm_commits(run.first_sequence() + run.commits_size() - 1);
-  if (shipment->is_overdue.exchange(false) || progress.has_caught_up) options_.on_change(shipment->volume);
+  if (shipment->is_overdue.exchange(false) || progress.has_caught_up)
+    options_.on_change(shipment->volume);
   if (progress.has_backlog) options_.on_backlog(shipment);
 }
 

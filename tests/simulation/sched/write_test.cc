@@ -83,7 +83,8 @@ TEST(WriteTest, SilentStandbyDelaysOnlyItsOwnWriters) {
   EXPECT_LT(simulation.get_light_p99_ms(), 5);
   // All but the one write that fills the window are refused, and can be repeated.
   int refusal_count = 0;
-  for (DiskAccountId user = 1; user <= 8; ++user) refusal_count += simulation.usage[user].refusal_count;
+  for (DiskAccountId user = 1; user <= 8; ++user)
+    refusal_count += simulation.usage[user].refusal_count;
   EXPECT_EQ(refusal_count, (8 * 16 - 1) * (2s / kQueueTimeout));
 }
 

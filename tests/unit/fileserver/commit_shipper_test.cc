@@ -19,8 +19,9 @@ class CommitShipperTest : public rpc::RpcTest {
     server_->add_raw_handler(method, [this](rpc::Call call, std::string_view payload) {
       call.mark_parked();
       const std::scoped_lock lock(mutex_);
-      batches_.emplace_back(std::move(call),
-                            get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload)));
+      batches_.emplace_back(
+          std::move(call),
+          get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload)));
     });
     start_server();
   }

@@ -291,7 +291,8 @@ class MirrorTest : public ModelTest {
     const auto [first_sequence, records] = mirror_->copy_backlog(SIZE_MAX);
     const std::vector<std::string_view> commits(records.begin(), records.end());
     for (std::span<const std::string_view> rest = commits; !rest.empty();) {
-      const size_t run_length = std::min<size_t>(rest.size(), 1 + choose_below(3) * choose_below(50));
+      const size_t run_length =
+          std::min<size_t>(rest.size(), 1 + choose_below(3) * choose_below(50));
       ASSERT_OK(standby_->mutate_and_wait([&](Transaction& transaction) -> Result<> {
         TRY_ASSIGN(const size_t count, apply_commits(transaction, rest.first(run_length)));
         rest = rest.subspan(count);
