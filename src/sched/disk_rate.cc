@@ -34,12 +34,12 @@ void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now)
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
-  const TimePoint previous_time = std::exchange(delay_time_, now);
-  if (start_time > previous_time + kDiskSampleInterval) delay_start_time_ = now;
-  if (start_time < previous_time + kQuietDiskDuration &&
-      now - delay_start_time_ < evidence_.duration) {
-    // The last backoff has not ended the delays, so it was needless.
-    if (delay_start_time_ == now) growth_ = kMaxDiskRateGrowth;
+  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) delay_start_time_ = now;
+  if (now - delay_start_time_ >= evidence_.duration) {
+    trusted_delay_count_ = kTrustedDiskDelayCount;
+  } else if (trusted_delay_count_ > 0) {
+    --trusted_delay_count_;
+  } else {
     return;
   }
   if (now < backoff_time_ + kMinDiskBackoffInterval)

@@ -15,8 +15,7 @@ class DiskRate {
   // What shows that the device is saturated, and not just interrupted.
   struct Evidence {
     int request_count = 1;  // Of consecutive delayed requests.
-    // For which such delays recur in each sample. The first one on a quiet disk needs none.
-    Duration duration{};
+    Duration duration{};    // For which such delays recur in each sample.
   };
 
   explicit DiskRate(Evidence evidence) : evidence_(evidence) {}
@@ -38,6 +37,7 @@ class DiskRate {
   int64_t delayed_count_ = 0;  // Of consecutive requests.
   int64_t slow_count_ = 0;     // The same for kMinDiskDelayLimit.
   TimePoint slow_time_ = TimePoint::min();
+  int trusted_delay_count_ = 0;
   TimePoint delay_start_time_;  // Of the series of delays that lasts until delay_time_.
   TimePoint delay_time_ = TimePoint::min();
   TimePoint backlog_time_ = TimePoint::min();

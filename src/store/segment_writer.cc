@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/poll_window.h"
 #include "base/resource_errors.h"
+#include "base/saturation.h"
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "store/commit_polling.h"
@@ -14,6 +15,10 @@ namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
+// A sync costs as much CPU time as several commits. So a server that light users saturate syncs
+// less often than it could. Below 6,700 light commits a second, a sync outlasts its interval.
+constexpr Duration kFrameIntervalPerLightCommit = 150us;
+constexpr Duration kMaxFrameInterval = 2500us;
 constexpr size_t kMaxSmallFrameBytes = 24 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
@@ -123,7 +128,8 @@ void SegmentWriter::run() {
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
     const int64_t commit_count = std::ssize(frame->commits);
-    write_start_time_ = Clock::now();
+    const int64_t light_count = std::ranges::count(frame->commits, false, &PendingCommit::is_heavy);
+    const TimePoint start_time = write_start_time_ = Clock::now();
     if (status) status = write_frame(frame->builder);
     disk_space_.add_buffered_bytes(-static_cast<int64_t>(frame->builder.get_blob_bytes()));
     if (status) status = file_->sync_data();
@@ -138,6 +144,11 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->pin.reset();
     leave_busy_cpu(Clock::now());
+    if (is_process_saturated(Clock::now())) {
+      const Duration interval =
+          std::min(light_count * kFrameIntervalPerLightCommit, kMaxFrameInterval);
+      std::this_thread::sleep_for(start_time + interval - Clock::now());
+    }
 
     std::unique_lock lock(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));

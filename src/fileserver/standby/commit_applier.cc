@@ -10,8 +10,9 @@
 namespace cellfs::fileserver {
 namespace {
 
-// A run then starts without a permit, because a busy disk must not get the standby evicted.
-constexpr Duration kMaxPermitWait = 500ms;
+// A heavy run then starts without a permit, because its users can no longer be refused. The wait
+// has shrunk the primary's window by then.
+constexpr Duration kMaxPermitWait = sched::kTargetMirrorDelay * 4 / 3;
 // Larger runs would delay the loop's other work.
 constexpr int64_t kMaxInlineRunBytes = 64 * kKiB;
 constexpr int kMaxInlineCommitCount = 8;

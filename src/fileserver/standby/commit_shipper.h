@@ -1,9 +1,8 @@
-// Sends the commits of all mirrored volumes to their standbys' servers. Light and heavy commits
-// have separate connections and threads, so that a light one waits for no heavy one of another
-// volume. Thread-safe.
+// Sends the commits of all mirrored volumes to their standbys' servers. Heavy commits have their
+// own connections and thread, so that a light one waits for no heavy one of another volume. A light
+// commit leaves from the network thread that has made it, which saves two wake-ups. Thread-safe.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -17,8 +16,8 @@ namespace cellfs::fileserver {
 
 class CommitShipper {
  public:
-  // `on_change` runs on any thread when a mirror has failed or may be in sync, or is_overdue
-  // changes.
+  // `light_loop` ships the light commits that no network thread can. `on_change` runs on any thread
+  // when a mirror has failed or may be in sync, or is_overdue changes.
   CommitShipper(EventLoop& light_loop, rpc::Credentials credentials,
                 std::function<void(VolumeId)> on_change)
       : light_loop_(light_loop),
@@ -26,12 +25,16 @@ class CommitShipper {
         on_change_(std::move(on_change)) {}
   ~CommitShipper();  // No mirror may get further commits.
 
+  // The calling thread runs `loop`, which must outlive every shipper.
+  static void adopt_network_thread(EventLoop& loop);
+
   // Its mirror only queues commits until start_shipment.
   ShipmentPtr create_shipment(VolumeId volume, uint64_t attachment_id, Endpoint standby);
   void start_shipment(ShipmentPtr shipment);
 
  private:
   sched::MirrorId get_mirror_id(const Endpoint& server);
+  ShippingLane& get_lane(EventLoop& loop, const Shipment& shipment);
   void add_to_lane(ShipmentPtr shipment);
   Task<> destroy_heavy_lanes();
 
@@ -42,8 +45,7 @@ class CommitShipper {
 
   std::mutex mutex_;  // Guards the rest, but not the elements.
   std::map<std::pair<std::string, std::string>, sched::MirrorId> ids_;  // By name and address.
-  std::deque<ShippingLane> light_lanes_;  // At the ID minus 1, like heavy_lanes_.
-  std::deque<ShippingLane> heavy_lanes_;
+  std::map<std::pair<sched::MirrorId, EventLoop*>, ShippingLane> lanes_;
 };
 
 }  // namespace cellfs::fileserver

@@ -15,9 +15,8 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
 constexpr size_t kMaxLightBatchCount = 64;  // In flight.
 constexpr size_t kMaxHeavyBatchCount = 16;
-// While a batch is in flight, the next one collects commits for at most this long. A batch costs
-// both servers more CPU time than several commits do.
-constexpr Duration kLightBatchInterval = 400us;
+// While a heavy batch is in flight, the next one collects commits for at most this long. A batch
+// costs both servers more CPU time than several commits do.
 constexpr Duration kHeavyBatchInterval = 2ms;
 
 Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) {
@@ -41,12 +40,31 @@ void ShippingLane::add_shipment(ShipmentPtr shipment) {
   loop_.post([this] { collect_shipments(); });
 }
 
+void ShippingLane::open_connection() {
+  if (is_connected_ || is_connecting_.exchange(true)) return;
+  loop_.post([this] { spawn_task(send_empty_batch()); });
+}
+
+rpc::Channel& ShippingLane::get_channel() {
+  if (channel_) return *channel_;
+  channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
+  channel_->set_connect_handler([this] { is_connected_ = true; });
+  channel_->set_disconnect_handler([this] { is_connected_ = false; });
+  return *channel_;
+}
+
+Task<> ShippingLane::send_empty_batch() {
+  const pb::ShipCommits::Request request;
+  std::ignore = co_await get_channel().call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+  is_connecting_ = false;
+}
+
 void ShippingLane::collect_shipments() {
   std::vector<ShipmentPtr> shipments;
   {
     const std::scoped_lock lock(mutex_);
     shipments.swap(added_shipments_);
-    is_collection_scheduled_ = !shipments.empty();
+    is_collection_scheduled_ = options_.is_heavy && !shipments.empty();
   }
   if (shipments.empty()) return collection_timer_.cancel();
   const TimePoint now = Clock::now();
@@ -62,8 +80,8 @@ void ShippingLane::collect_shipments() {
     }
   }
   start_batches();
-  collection_timer_.start_at(now + (options_.is_heavy ? kHeavyBatchInterval : kLightBatchInterval),
-                             [this] { collect_shipments(); });
+  if (options_.is_heavy)
+    collection_timer_.start_at(now + kHeavyBatchInterval, [this] { collect_shipments(); });
   if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
 }
 
@@ -74,7 +92,8 @@ void ShippingLane::start_batches() {
     spawn_task(ship_batch(), [this] {
       --batch_count_;
       start_batches();
-      if (batch_count_ == 0) collect_shipments();  // A lone writer does not wait for the timer.
+      // A lone writer does not wait for the timer.
+      if (options_.is_heavy && batch_count_ == 0) collect_shipments();
     });
   }
 }
@@ -95,8 +114,8 @@ Task<> ShippingLane::ship_batch() {
       run.add_commits(std::move(commit));
     }
   }
-  if (!channel_) channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
-  const auto reply = co_await channel_->call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+  const auto reply =
+      co_await get_channel().call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
   std::vector<ShipmentPtr> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
@@ -130,11 +149,17 @@ void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits
 
 void ShippingLane::check_deadlines() {
   const TimePoint now = Clock::now();
+  std::vector<VolumeId> volumes;
   for (const auto& [shipment, deadline] : deadlines_) {
-    if (now < deadline || shipment->is_overdue.exchange(true)) continue;
-    log_warning("{} has not confirmed a commit of volume {} in {} ms", shipment->standby.name,
-                std::to_underlying(shipment->volume), to_milliseconds(kConfirmationTimeout));
-    options_.on_change(shipment->volume);
+    if (now >= deadline && !shipment->is_overdue.exchange(true))
+      volumes.push_back(shipment->volume);
+  }
+  for (const VolumeId volume : volumes) options_.on_change(volume);
+  if (!volumes.empty()) {
+    log_warning("{} has not confirmed a commit of volume {}{} in {} ms", options_.server.name,
+                std::to_underlying(volumes.front()),
+                volumes.size() > 1 ? fmt::format(" and of {} more", volumes.size() - 1) : "",
+                to_milliseconds(kConfirmationTimeout));
   }
   if (!deadlines_.empty())
     deadline_timer_.start_at(now + kDeadlineCheckInterval, [this] { check_deadlines(); });

@@ -30,7 +30,7 @@ struct Shipment {
 
 using ShipmentPtr = std::shared_ptr<Shipment>;
 
-// Has a connection of its own. Only add_shipment is thread-safe; the rest runs on the loop.
+// Has a connection of its own. Its public functions are thread-safe, and the rest run on the loop.
 class ShippingLane {
  public:
   struct Options {
@@ -45,10 +45,15 @@ class ShippingLane {
 
   // For a shipment whose mirror has a backlog or has failed.
   void add_shipment(ShipmentPtr shipment);
+  // A busy server can delay a handshake for longer than a commit may wait.
+  void open_connection();
+  bool is_connected() const { return is_connected_; }
 
  private:
   void collect_shipments();
   void start_batches();
+  rpc::Channel& get_channel();
+  Task<> send_empty_batch();
   Task<> ship_batch();
   void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
                   const Result<>& result);
@@ -59,6 +64,8 @@ class ShippingLane {
   std::deque<ShipmentPtr> queue_;
   size_t batch_count_ = 0;                                // In flight.
   std::unordered_map<ShipmentPtr, TimePoint> deadlines_;  // Of those in queue_ or in a batch.
+  std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> is_connecting_ = false;
   Timer collection_timer_{loop_};
   Timer deadline_timer_{loop_};
 

@@ -17,11 +17,11 @@ class CommitShipperTest : public rpc::RpcTest {
     pb::MethodDeclaration method = rpc::get_declaration<pb::ShipCommits>();
     *method.mutable_roles() = rpc::kEcho.roles();
     server_->add_raw_handler(method, [this](rpc::Call call, std::string_view payload) {
+      auto request = get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload));
+      if (request.runs().empty()) return call.send_reply(pb::ShipCommits::Reply());
       call.mark_parked();
       const std::scoped_lock lock(mutex_);
-      batches_.emplace_back(
-          std::move(call),
-          get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload)));
+      batches_.emplace_back(std::move(call), std::move(request));
     });
     start_server();
   }

@@ -8,7 +8,7 @@ namespace {
 constexpr TimePoint kStartTime{1h};
 
 double get_rate_after_delays(int delayed_count, bool has_backlog) {
-  DiskRate rate(kMinDelayedDiskReadCount);
+  DiskRate rate({.request_count = kMinDelayedDiskReadCount});
   if (has_backlog) rate.record_backlog(kStartTime);
   for (int index = 0; index < delayed_count; ++index)
     rate.record_latency(kStartTime, 4096, kStartTime + 30ms);
