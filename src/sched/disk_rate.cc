@@ -1,6 +1,7 @@
 #include "sched/disk_rate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace cellfs::sched {
@@ -34,19 +35,28 @@ void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now)
       backlog_time_ < start_time - kDiskSampleInterval) {
     return;
   }
-  if (start_time > std::exchange(delay_time_, now) + kDiskSampleInterval) delay_start_time_ = now;
-  if (now - delay_start_time_ >= evidence_.duration) {
-    trusted_delay_count_ = kTrustedDiskDelayCount;
-  } else if (trusted_delay_count_ > 0) {
-    --trusted_delay_count_;
-  } else {
-    return;
-  }
+  if (!is_saturated(start_time, now)) return;
   if (now < backoff_time_ + kMinDiskBackoffInterval)
     delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
   bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);
   growth_ = kMinDiskRateGrowth;
   backoff_time_ = delay_start_time_ = now;
+}
+
+bool DiskRate::is_saturated(TimePoint start_time, TimePoint now) {
+  const bool is_new_series = start_time > std::exchange(delay_time_, now) + kDiskSampleInterval;
+  if (is_new_series) delay_start_time_ = now;
+  if (now - delay_start_time_ >= evidence_.duration) {
+    saturating_rate_ = bytes_per_second_;
+    return true;
+  }
+  if (is_new_series && now < backoff_time_ + kMinDiskBackoffInterval / 2) {
+    // The rate cannot have regained the limit yet, so these delays do not depend on it.
+    saturating_rate_ = 0;
+    growth_ = kMaxDiskRateGrowth;
+  }
+  // Collecting the evidence again would delay users again.
+  return std::abs(bytes_per_second_ - saturating_rate_) < kDiskRateTolerance * saturating_rate_;
 }
 
 }  // namespace cellfs::sched

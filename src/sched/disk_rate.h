@@ -28,6 +28,9 @@ class DiskRate {
   void record_latency(TimePoint start_time, int64_t cost, TimePoint now);
 
  private:
+  // Records a delay.
+  bool is_saturated(TimePoint start_time, TimePoint now);
+
   Evidence evidence_;
   double bytes_per_second_ = kInitialDiskBytesPerSecond;
   double growth_ = kMaxDiskRateGrowth;
@@ -37,7 +40,7 @@ class DiskRate {
   int64_t delayed_count_ = 0;  // Of consecutive requests.
   int64_t slow_count_ = 0;     // The same for kMinDiskDelayLimit.
   TimePoint slow_time_ = TimePoint::min();
-  int trusted_delay_count_ = 0;
+  double saturating_rate_ = 0;  // The last one for which there was evidence.
   TimePoint delay_start_time_;  // Of the series of delays that lasts until delay_time_.
   TimePoint delay_time_ = TimePoint::min();
   TimePoint backlog_time_ = TimePoint::min();

@@ -138,8 +138,7 @@ inline constexpr Duration kMinDiskDelayLimit = 5ms;
 inline constexpr int kMinDelayedDiskReadCount = 4;
 // A sync also waits for the file system and for other files' data. Such pauses do not recur.
 inline constexpr Duration kMinDiskWriteDelayDuration = 150ms;
-// That evidence delays users, so it also covers the next few delays.
-inline constexpr int kTrustedDiskDelayCount = 3;
+inline constexpr double kDiskRateTolerance = 0.2;  // Rates this close have met the same limit.
 inline constexpr Duration kMinDiskBackoffInterval = 2s;
 
 // Of all CPUs, for the time in which maintenance competes with other threads.

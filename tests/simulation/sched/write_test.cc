@@ -95,7 +95,7 @@ TEST(WriteTest, PausesOfAFastDiskDoNotLowerItsRate) {
   simulation.add_light_users(kLightWritesPerSecond, kWrite);
   add_writers(simulation, 8, kMiB, 0);
   simulation.run_for(8s);
-  EXPECT_GT(measure_writers(simulation, 8, 4s).mb_per_s, 0.7 * 1000);
+  EXPECT_GT(measure_writers(simulation, 8, 20s).mb_per_s, 0.7 * 1000);
 }
 
 TEST(WriteTest, StaysUnderAProvisionedRate) {
