@@ -106,6 +106,8 @@ class ShowVolume : public CellCommand {
     if (entry.has_standby()) {
       result["standby"] = {{"server", entry.standby().server()},
                            {"is_in_sync", entry.standby().is_in_sync()}};
+      if (!entry.next_standby_server().empty())
+        result["standby"]["moves_to"] = entry.next_standby_server();
     }
     Json& replicas = result["replicas"] = Json::array();
     for (const pb::ReplicaEntry& replica : entry.replicas()) {

@@ -55,7 +55,7 @@ def test_drain_succeeds_if_a_volume_is_removed_during_its_standbys_fill(client_n
     firewall = NodeFirewall(cell, "file-0")
     # The new standby cannot fetch the volume, so the drain waits for it.
     with firewall.drop_packets("file-1"), cell.start_command("server", "drain", "file-2") as drain:
-        wait_until(lambda: show_volume(cell, name)["standby"]["server"] == "file-0")
+        wait_until(lambda: show_volume(cell, name)["standby"].get("moves_to") == "file-0")
         cell.run("volume", "remove", name, *options)
     assert drain.returncode == 0
 
