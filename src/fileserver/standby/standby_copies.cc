@@ -257,6 +257,8 @@ ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Req
     co_return make_busy_error(5ms, fmt::format("term {} has not started here", request.term()));
   }
   const bool is_next_standby = local.entry->next_standby_server() == context_.self.name;
+  if (!is_next_standby && local.entry->standby().server() != context_.self.name)
+    co_return make_busy_error(5ms, "the entry does not name this server as a standby yet");
   if (local.entry->standby_term() != request.term() ||
       (local.entry->standby().is_in_sync() && !is_next_standby) ||
       (standby.term == request.term() && standby.attachment_id > request.attachment_id())) {
