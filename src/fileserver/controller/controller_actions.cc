@@ -13,13 +13,16 @@ constexpr Duration kComparisonTimeout = 2s;
 constexpr uint64_t kMaxShortFillBytes = 4 * kMiB;
 constexpr size_t kMaxLoggedRetryCount = 7;
 
-FillLength estimate_fill_length(const LocalVolume& local) {
+// `prefilled_server` has received the volume as the next standby.
+FillClass classify_fill(const LocalVolume& local, const std::string& prefilled_server) {
   const pb::StandbyEntry& standby = local.entry->standby();
-  const bool is_catch_up = !standby.is_in_sync() && standby.store_id() != 0 &&
+  if (volume::estimate_stored_bytes(local.read_write.volume->get_info().usage) <=
+      kMaxShortFillBytes)
+    return FillClass::kShort;
+  if (standby.is_in_sync()) return FillClass::kNext;
+  const bool is_catch_up = (standby.store_id() != 0 || standby.server() == prefilled_server) &&
                            volume::find_snapshot(*local.read_write.get_metadata(), kStandbyLabel);
-  const uint64_t byte_count =
-      volume::estimate_stored_bytes(local.read_write.volume->get_info().usage);
-  return is_catch_up || byte_count <= kMaxShortFillBytes ? FillLength::kShort : FillLength::kLong;
+  return is_catch_up ? FillClass::kShort : FillClass::kRebuild;
 }
 
 // Empty if the end of `action` is not worth a record.
@@ -72,9 +75,12 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
     case ActionKind::kAwaitEntrySave:
       return await_condition(volume, volume.awaits_entry_save,
                              location_.get_cache().wait_for_write());
-    case ActionKind::kRequestFillPermit:
-      return fill_queue_.request_permit(local.id, estimate_fill_length(local),
-                                        local.read_write_load.get_load(Clock::now()));
+    case ActionKind::kRequestFillPermit: {
+      // A volume whose standby is in sync follows all others.
+      const double load = local.read_write_load.get_load(Clock::now());
+      return fill_queue_.request_permit(local.id, classify_fill(local, volume.prefilled_server),
+                                        local.entry->standby().is_in_sync() ? -1 : load);
+    }
     case ActionKind::kReleaseFillPermit:
       return fill_queue_.release_permit(local.id);
     case ActionKind::kCancelTransfer:
@@ -200,6 +206,7 @@ Task<Result<PeerReply>> ControllerHost::run_fill(ControlledVolume& volume, const
   const FillTarget target{link, action.term, link->allocate_attachment_id(), check_status};
   if (action.kind == ActionKind::kFillNext) {
     CO_TRY(co_await fill_next_standby(context_, local, target));
+    volume.prefilled_server = action.server;
     co_return PeerReply();
   }
   CO_TRY_ASSIGN(std::string address, context_.peers.get_address(action.server));
@@ -210,6 +217,7 @@ Task<Result<PeerReply>> ControllerHost::run_fill(ControlledVolume& volume, const
                      .shipment = shipper_.create_shipment(local.id, target.attachment_id,
                                                           {action.server, std::move(address)})});
   CO_TRY(co_await fill_standby(context_, local, target, mirrored, action.needs_full_copy));
+  volume.prefilled_server.clear();
   volume.mirror_link = link;
   volume.mirrored = mirrored;
   co_return PeerReply{.store = mirrored->standby_store};

@@ -75,6 +75,7 @@ class ControllerHost final : public StandbyControl {
     bool is_transfer_cancelled = false;
 
     std::shared_ptr<StandbyLink> fill_link;  // To get_fill_target, while that needs a copy.
+    std::string prefilled_server;
     std::shared_ptr<StandbyLink> mirror_link;
     std::shared_ptr<MirroredVolume> mirrored;
     std::shared_ptr<ServiceEnd> service_end;

@@ -2,9 +2,9 @@
 
 namespace cellfs::fileserver {
 
-void FillQueue::request_permit(VolumeId id, FillLength length, double load) {
-  if (!requests_.try_emplace(id, Request{length, load}).second) return;
-  Pool& pool = pools_[std::to_underlying(length)];
+void FillQueue::request_permit(VolumeId id, FillClass fill_class, double load) {
+  if (!requests_.try_emplace(id, Request{fill_class, load}).second) return;
+  Pool& pool = pools_[std::to_underlying(fill_class)];
   pool.waiting.emplace(load, id);
   grant_permits(pool);
 }
@@ -12,7 +12,7 @@ void FillQueue::request_permit(VolumeId id, FillLength length, double load) {
 void FillQueue::release_permit(VolumeId id) {
   const auto request = requests_.extract(id);
   if (!request) return;
-  Pool& pool = pools_[std::to_underlying(request.mapped().length)];
+  Pool& pool = pools_[std::to_underlying(request.mapped().fill_class)];
   pool.waiting.erase({request.mapped().load, id});
   pool.free_count += request.mapped().is_granted;
   grant_permits(pool);

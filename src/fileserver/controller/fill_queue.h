@@ -12,23 +12,26 @@
 
 namespace cellfs::fileserver {
 
-// Each has its own permits, so that no catch-up waits for hours behind the rebuilds of large
-// volumes. Short fills mostly wait for syncs, which they share, so more of them run.
-enum class FillLength { kShort, kLong };
+// Each has its own permits, so that no fill waits for hours behind less urgent ones.
+enum class FillClass {
+  kShort,    // Catch-ups and small volumes. They mostly wait for syncs, which they share.
+  kRebuild,  // Of a large volume that has one current copy.
+  kNext,     // Of a large volume whose standby is in sync.
+};
 
 class FillQueue {
  public:
   // `on_grant` may run inside the other methods, and must not call them.
   explicit FillQueue(std::function<void(VolumeId)> on_grant) : on_grant_(std::move(on_grant)) {}
 
-  void request_permit(VolumeId id, FillLength length, double load);
+  void request_permit(VolumeId id, FillClass fill_class, double load);
   // Also withdraws a request that waits.
   void release_permit(VolumeId id);
   bool has_permit(VolumeId id) const;
 
  private:
   struct Request {
-    FillLength length{};
+    FillClass fill_class{};
     double load = 0;
     bool is_granted = false;
   };
@@ -41,7 +44,8 @@ class FillQueue {
   void grant_permits(Pool& pool);
 
   const std::function<void(VolumeId)> on_grant_;
-  std::array<Pool, 2> pools_{Pool{.free_count = 64}, Pool{.free_count = 24}};  // By FillLength.
+  // By FillClass.
+  std::array<Pool, 3> pools_{Pool{.free_count = 64}, Pool{.free_count = 24}, Pool{.free_count = 8}};
   std::map<VolumeId, Request> requests_;
 };
 

@@ -225,7 +225,11 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   context_.table.require_database_id(position.first > 1 ? 0 : database_id_);
   cache_.observe_position(reply.freshness());
   if (std::exchange(position_, position) != position) {
-    for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
+    for (const pb::ServerEntry& server : reply.servers()) {
+      observe_server(server);
+      // Only these replies arrive in the order of the log.
+      context_.peers.set_stopping(server.name(), server.is_stopping());
+    }
     observer_.on_entries(reply);
     vouch_generation_ = reply.vouch_generation();
   }
@@ -374,10 +378,7 @@ void LocationLink::observe_servers(const pb::ListServers::Reply& reply) {
 
 void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
-  if (server.kind() == pb::SERVER_KIND_FILE) {
-    context_.peers.set_stopping(server.name(), server.is_stopping());
-    context_.peers.add_file_server(server.name());
-  }
+  if (server.kind() == pb::SERVER_KIND_FILE) context_.peers.add_file_server(server.name());
   if (server.name() == node_.name) context_.volumes.set_own_registration(server);
   for (const pb::StoreEntry& store : server.stores()) {
     if (store.is_retired()) context_.peers.mark_retired(store.store_id());

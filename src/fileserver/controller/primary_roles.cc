@@ -130,7 +130,8 @@ void VolumeController::Transition::run_transfer() {
     }
   }
   // All partitions share the permits, so a volume whose disk is stalled holds none.
-  needs_permit &= observation_.read_write && !observation_.read_write->is_disk_stalled;
+  needs_permit &=
+      is_owner() && observation_.read_write && !observation_.read_write->is_disk_stalled;
   if (std::exchange(controller_.has_requested_permit_, needs_permit) != needs_permit)
     emit(needs_permit ? ActionKind::kRequestFillPermit : ActionKind::kReleaseFillPermit);
   if (needs_permit && observation_.has_fill_permit && !lane.is_running) {

@@ -142,9 +142,9 @@ TEST(FillQueue, BusiestVolumeIsNextAndShortFillsPassLongOnes) {
   std::vector<VolumeId> granted;
   FillQueue queue([&](VolumeId id) { granted.push_back(id); });
   for (uint64_t id = 1; id <= 1000; ++id)
-    queue.request_permit(VolumeId{id}, FillLength::kLong, id == 500 ? 2 : 1);
+    queue.request_permit(VolumeId{id}, FillClass::kRebuild, id == 500 ? 2 : 1);
   granted.clear();
-  queue.request_permit(VolumeId{1001}, FillLength::kShort, 0);
+  queue.request_permit(VolumeId{1001}, FillClass::kShort, 0);
   queue.release_permit(VolumeId{1000});
   queue.release_permit(VolumeId{1});
   EXPECT_EQ(granted, (std::vector{VolumeId{1001}, VolumeId{500}}));
