@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/mapped_value.h"
 #include "fileserver/boot_record.h"
+#include "location_client/copy_space.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -229,7 +230,7 @@ bool ServedPartition::is_stalled() const {
 
 bool ServedPartition::is_nearly_full() const {
   const volume::SpaceUsage space = storage_->get_space_usage();
-  return space.available_bytes < std::min<uint64_t>(space.capacity_bytes / 20, 1024 * kMiB);
+  return client::is_out_of_space(space.capacity_bytes, space.available_bytes);
 }
 
 Result<> ServedPartition::check_usable() const {

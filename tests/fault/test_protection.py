@@ -1,5 +1,7 @@
 """The sync site restores the protection policy with no command."""
 
+import subprocess
+
 import pytest
 
 from support.cell import wait_until
@@ -84,3 +86,26 @@ def test_restart_of_all_servers_refuses_a_cell_that_is_not_protected(start_cell)
     pid = cell.get_pid("location-0")
     cell.run("server", "restart", "--all", "--timeout", 1, status=1)
     assert cell.get_pid("location-0") == pid
+
+
+def test_standby_of_a_removed_volume_is_rebuilt(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    cell.run("volume", "remove", name)
+    cell.kill_node("file-2")
+    for state in ("out_of_sync", "in_sync"):
+        wait_until(lambda: cell.run_json("volume", "list", "--removed")[0]["standby_state"] == state)
+
+
+def test_planned_stop_cancels_a_move_and_hands_the_volume_over(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    cell.pause_node("file-0")
+    with cell.start_command("volume", "move", name, "file-0", stderr=subprocess.PIPE) as move:
+        try:
+            wait_until(lambda: cell.run_json("job", "list"))
+            cell.run("server", "stop", "file-1")
+        finally:
+            cell.resume_node("file-0")
+        assert b"cancel" in move.stderr.read()
+    assert wait_until(lambda: show_volume(cell, name)["server"] == "file-2")

@@ -49,6 +49,9 @@ Result<> change_entry(const Transaction& transaction, pb::VolumeEntry& entry,
     case pb::PLAN_STEP_KIND_REMOVE_REPLICA:
       remove_replica(entry, step.server());
       return {};
+    case pb::PLAN_STEP_KIND_CANCEL_JOB:
+      entry.mutable_job()->set_is_cancel_requested(true);
+      return {};
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown step {}",
                         std::to_underlying(step.kind()));

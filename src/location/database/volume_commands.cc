@@ -187,7 +187,6 @@ Reply<pb::RemoveVolume> execute(const Transaction& transaction,
   TRY(check_expected_name(entry, request.expected_name()));
   TRY(check_no_job(entry));
   schedule_purge(transaction.database, entry, request.retention_s() * 1s);
-  entry.clear_next_standby_server();
   if (transaction.has_rule_version(3))
     entry.set_removal_generation(transaction.database.counters.generation() + 1);
   return make_volume_reply<pb::RemoveVolume>(

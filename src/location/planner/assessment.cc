@@ -22,8 +22,8 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   assessment.has_draining_standby = standby.is_draining;
   assessment.has_full_standby = standby.is_full(store_id);
   assessment.has_stopping_primary = primary.state == ServerState::kStopping;
-  assessment.is_away_from_home = entry.home_server() == standby.name && standby.is_running() &&
-                                 standby.may_regain_volumes && !standby.is_draining &&
+  assessment.is_away_from_home = entry.home_server() == standby.name && entry.purge_time_ns() == 0 &&
+                                 standby.can_take_over(store_id) && standby.may_regain_volumes && !standby.is_draining &&
                                  !assessment.has_slow_standby;
   assessment.has_next_standby = !entry.next_standby_server().empty();
   assessment.has_handover = entry.job().is_handover();
@@ -35,6 +35,13 @@ size_t find_silent_former_index(const CellView& cell, const pb::VolumeEntry& ent
   const bool can_return = entry.has_standby() && former.was_silent() &&
                           server.find_partition(former.store_id()) != nullptr;
   return can_return ? server.index : kNoServerIndex;
+}
+
+bool obstructs_handover(const pb::VolumeEntry& entry) {
+  const pb::Job& job = entry.job();
+  return !job.is_cancel_requested() &&
+         (job.kind() == pb::JOB_KIND_RELEASE ||
+          (job.kind() == pb::JOB_KIND_MOVE && job.target_server() != entry.standby().server()));
 }
 
 // Erased volumes are among them.
@@ -52,9 +59,9 @@ std::set<uint64_t> list_changed_ids(const Database& database, uint64_t after_gen
 
 Assessment assess_volume(const CellView& cell, const pb::VolumeEntry& entry) {
   Assessment assessment;
-  if (entry.purge_time_ns() != 0) return assessment;
+  // A removed volume keeps its standby for `undelete`.
   if (entry.has_standby()) assess_standby(cell, entry, assessment);
-  if (!cell.enforces_standbys()) return assessment;
+  if (!cell.enforces_standbys() || entry.purge_time_ns() != 0) return assessment;
   assessment.lacks_standby = !entry.has_standby() && !entry.declines_standby();
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary()) continue;
@@ -74,11 +81,12 @@ AssessedVolume::AssessedVolume(const CellView& cell, const pb::VolumeEntry& entr
       silent_former_index(find_silent_former_index(cell, entry)),
       assessment(assessment),
       has_job(entry.has_job()),
+      has_obstructing_job(obstructs_handover(entry)),
       has_settled_location(entry.exported_incarnation() == 0 &&
                            (!has_job || entry.job().kind() == pb::JOB_KIND_RELEASE)),
       has_working_primary(has_settled_location &&
                           cell.get_server(primary_index).is_serving(entry.store_id())),
-      has_working_standby(cell.get_server(standby_index).is_serving(entry.standby().store_id())),
+      can_hand_over(entry.standby().is_in_sync() && cell.get_server(standby_index).can_take_over(entry.standby().store_id())),
       was_ever_in_sync(entry.standby().store_id() != 0) {}
 
 const std::vector<AssessedVolume>& DeviationIndex::list_deviations(const Database& database,

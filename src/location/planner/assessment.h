@@ -42,9 +42,10 @@ struct AssessedVolume {
   uint16_t silent_former_index;  // Of a former standby that was_silent and still has its disk.
   Assessment assessment;
   bool has_job;
+  bool has_obstructing_job;   // A release or move that a failover would fail.
   bool has_settled_location;  // No job other than a release decides where its copies go.
   bool has_working_primary;   // Only that can replace a copy that a step gives up.
-  bool has_working_standby;
+  bool can_hand_over;
   bool was_ever_in_sync;  // The standby then catches up by difference.
 };
 

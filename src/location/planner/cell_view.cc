@@ -10,6 +10,10 @@
 
 namespace cellfs::location {
 
+bool PartitionView::is_out_of_space() const {
+  return client::is_out_of_space(capacity_bytes, capacity_bytes - used_bytes);
+}
+
 const PartitionView* ServerView::find_partition(uint64_t store_id) const {
   return find_element(partitions, store_id, &PartitionView::store_id);
 }
@@ -59,7 +63,7 @@ uint64_t CellView::compute_fingerprint() const {
                                          server.has_slow_link, server.may_regain_volumes));
     for (const PartitionView& partition : server.partitions) {
       boost::hash_combine(hash,
-                          std::tuple(partition.store_id, partition.is_slow, partition.is_full));
+                          std::tuple(partition.store_id, partition.is_slow, partition.is_full, partition.is_out_of_space()));
     }
   }
   return hash;

@@ -22,6 +22,8 @@ enum class ServerState {
 };
 
 struct PartitionView {
+  bool is_out_of_space() const;
+
   uint64_t store_id = 0;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
@@ -34,6 +36,9 @@ struct ServerView {
   const PartitionView* find_partition(uint64_t store_id) const;
   bool is_serving(uint64_t store_id) const {
     return is_running() && find_partition(store_id) != nullptr;
+  }
+  bool can_take_over(uint64_t store_id) const {
+    return is_serving(store_id) && !find_partition(store_id)->is_out_of_space();
   }
   // Whether a copy on `store_id` is behind a slow disk or link.
   bool is_slow(uint64_t store_id) const;

@@ -114,10 +114,10 @@ class Round {
     const bool is_elective = assessment.is_away_from_home ||
                              (assessment.has_slow_primary && !assessment.has_slow_standby &&
                               !assessment.has_draining_standby);
-    if (!(is_elective || assessment.has_stopping_primary) || assessment.is_out_of_sync ||
-        volume.has_job || !volume.has_settled_location || !volume.has_working_standby) {
-      return;
-    }
+    if (!(is_elective || assessment.has_stopping_primary) || !volume.can_hand_over) return;
+    if (assessment.has_stopping_primary && volume.has_obstructing_job)
+      add_step(volume, pb::PLAN_STEP_KIND_CANCEL_JOB, "");
+    if (volume.has_job || !volume.has_settled_location) return;
     const ServerView& primary = cell_.get_server(volume.primary_index);
     const bool is_standby_stable =
         cell_.get_server(volume.standby_index).state == ServerState::kStable;

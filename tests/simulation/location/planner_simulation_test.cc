@@ -131,6 +131,16 @@ TEST_F(PlannerTest, PlannedStopCopiesNothingAndTheVolumesReturn) {
   EXPECT_EQ(cell_.get_full_copy_count(), full_copy_count);
 }
 
+TEST_F(PlannerTest, PlannedStopHandsNothingToAFullDisk) {
+  const size_t primary_count = cell_.count_primaries(1);
+  fill_disk(1, 99);
+  cell_.run_for(1s);
+  cell_.stop_server(0);
+  cell_.run_for(3s);
+  EXPECT_EQ(cell_.count_primaries(1), primary_count);
+  EXPECT_GT(cell_.count_primaries(3), primary_count);
+}
+
 TEST_F(PlannerTest, PlannedStopBecomesALossAfterThirtyMinutes) {
   cell_.stop_server(0);
   cell_.run_for(30min + 15s);
