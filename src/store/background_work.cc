@@ -163,6 +163,31 @@ void record_background_write(int64_t byte_count) {
   if (current_thread) current_thread->charged_usage.written_bytes -= byte_count;
 }
 
+Result<> read_concurrently(size_t count, const std::function<Result<>(size_t)>& read) {
+  constexpr size_t kMaxThreadCount = 8;
+  constexpr size_t kMinReadsPerThread = 4;
+  std::vector<Result<>> results(count);
+  std::atomic<size_t> next_index = 0;
+  std::atomic<int64_t> helper_bytes = 0;
+  const auto run_reads = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++)
+      results[index] = read(index);
+  };
+  const bool is_urgent = current_thread && current_thread->account == sched::kUrgentAccount;
+  std::vector<std::jthread> helpers;  // They inherit the thread's priority.
+  while (is_urgent && helpers.size() + 1 < std::min(kMaxThreadCount, count / kMinReadsPerThread)) {
+    helpers.emplace_back([&] {
+      run_reads();
+      helper_bytes += read_thread_usage().read_bytes;
+    });
+  }
+  run_reads();
+  helpers.clear();
+  if (is_urgent) current_thread->charged_usage.read_bytes -= helper_bytes;
+  for (const Result<>& result : results) TRY(result);
+  return {};
+}
+
 NoWaitScope::NoWaitScope() { ++no_wait_depth; }
 
 NoWaitScope::~NoWaitScope() {

@@ -39,6 +39,10 @@ void prefetch_ranges(std::span<const FileRange> ranges);
 // Charges the thread for bytes that the log's threads write for it.
 void record_background_write(int64_t byte_count);
 
+// Calls `read` with each index below `count`, and returns the first error. An urgent thread uses
+// several threads, whose reads are charged to it, because one would wait for each read in turn.
+Result<> read_concurrently(size_t count, const std::function<Result<>(size_t)>& read);
+
 // Postpones those waits while the thread holds a lock that users may need.
 class NoWaitScope {
  public:

@@ -6,8 +6,9 @@
 namespace cellfs::volume {
 namespace {
 
-constexpr size_t kMaxStepBytes = 2 * kMiB;  // The disk's queue paces whole steps.
-constexpr size_t kMaxStepOwnerCount = 512;
+// Live or not. The disk's queue paces whole steps.
+constexpr size_t kMaxStepBytes = 4 * kMiB;
+constexpr size_t kMaxStepOwnerCount = 1024;
 // A scan reads a block of every table that may have its range, so nearby owners share one.
 constexpr size_t kMaxScannedOwnerCount = 64;
 constexpr uint64_t kMaxOwnerDistance = 32;  // In inodes, or in the nodes of one inode.
@@ -61,67 +62,77 @@ Result<> SegmentCleaner::run_step() {
 }
 
 Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
+  std::vector<OwnerGroup> groups = select_owners();
+  TRY(store::read_concurrently(groups.size(),
+                               [&](size_t index) { return load_versions(groups[index]); }));
   Plan plan;
-  size_t copied_bytes = 0;
-  VersionsByNode versions;  // Of the next owners.
-  auto entry = blobs_by_owner_.begin();
-  for (size_t count = 0;
-       entry != blobs_by_owner_.end() && count < kMaxStepOwnerCount && copied_bytes < kMaxStepBytes;
-       ++count) {
-    const auto& [owner, blobs] = *entry;
-    const VolumePtr volume = catalog_.find_volume(get_owner_volume(owner));
-    Relocation relocation;
-    if (volume && !volume->get_state().is_removed) {
-      if (versions.empty()) {
-        TRY_ASSIGN(versions, load_versions(volume->get_state(), entry));
+  for (OwnerGroup& group : groups) {
+    for (auto& [key, versions] : group.versions) {
+      const store::BlobOwner owner = make_blob_owner(group.volume->get_state().get_id(), key);
+      TRY_ASSIGN(Relocation relocation,
+                 copy_blobs_of(std::move(versions), owner, blobs_by_owner_.at(owner), batch));
+      if (relocation.moves.empty()) {
+        blobs_by_owner_.erase(owner);
+      } else {
+        plan[group.volume].push_back({owner, std::move(relocation)});
       }
-      auto node = versions.extract(get_owner_node(owner));
-      CHECK(!node.empty());
-      TRY_ASSIGN(relocation, copy_blobs_of(std::move(node.mapped()), owner, blobs, batch));
-    } else {
-      versions.clear();
     }
-    if (relocation.moves.empty()) {
-      entry = blobs_by_owner_.erase(entry);
-      continue;
-    }
-    for (const auto& [old_blob, new_blob] : relocation.moves) copied_bytes += new_blob.size;
-    plan[volume].push_back({owner, std::move(relocation)});
-    ++entry;
   }
   return plan;
 }
 
-Result<SegmentCleaner::VersionsByNode> SegmentCleaner::load_versions(const VolumeState& volume,
-                                                                     BlobsByOwner::iterator first) {
-  VersionsByNode versions{{get_owner_node(first->first), {}}};
-  for (auto next = std::next(first);
-       next != blobs_by_owner_.end() && versions.size() < kMaxScannedOwnerCount &&
-       is_near(std::prev(next)->first, next->first);
-       ++next) {
-    versions.try_emplace(get_owner_node(next->first));
+std::vector<SegmentCleaner::OwnerGroup> SegmentCleaner::select_owners() {
+  std::vector<OwnerGroup> groups;
+  store::BlobOwner previous{};
+  size_t byte_count = 0;
+  auto entry = blobs_by_owner_.begin();
+  for (size_t count = 0;
+       entry != blobs_by_owner_.end() && count < kMaxStepOwnerCount && byte_count < kMaxStepBytes;
+       ++count) {
+    const auto& [owner, blobs] = *entry;
+    if (groups.empty() || groups.back().versions.size() == kMaxScannedOwnerCount ||
+        !is_near(previous, owner)) {
+      VolumePtr volume = catalog_.find_volume(get_owner_volume(owner));
+      if (!volume || volume->get_state().is_removed) {
+        entry = blobs_by_owner_.erase(entry);
+        continue;
+      }
+      groups.push_back({.volume = std::move(volume)});
+    }
+    groups.back().versions.try_emplace(get_owner_node(owner));
+    for (const store::BlobPointer& blob : blobs) byte_count += blob.size;
+    previous = entry++->first;
   }
-  const store::KeyIndex& index = context_.store->get_index();
-  store::KeyRange range{make_version_range(volume.get_id(), versions.begin()->first, 0).begin,
-                        make_version_range(volume.get_id(), versions.rbegin()->first, 0).end};
+  return groups;
+}
+
+Result<> SegmentCleaner::load_versions(OwnerGroup& group) const {
+  VolumeState& volume = group.volume->get_state();
+  const auto get_range = [&](NodeKey key) { return make_version_range(volume.get_id(), key, 0); };
+  store::KeyRange range{get_range(group.versions.begin()->first).begin,
+                        get_range(group.versions.rbegin()->first).end};
   // One page shows a single instant, so it misses no version that a commit is replacing.
-  TRY_ASSIGN(const auto entries, index.scan(range, kMaxScannedKeyCount));
-  std::erase_if(versions, [&](const auto& entry) {
-    return make_version_range(volume.get_id(), entry.first, 0).end > range.begin;
-  });
-  if (versions.empty()) {
-    const NodeKey key = get_owner_node(first->first);
-    TRY_ASSIGN(versions[key], load_all_versions(volume, key));
-    return versions;
-  }
+  TRY_ASSIGN(const auto entries, context_.store->get_index().scan(range, kMaxScannedKeyCount));
   for (const store::KeyValue& entry : entries) {
     const VersionKey key = parse_node_key(entry.key);
-    const auto owner = versions.find(key.node);
-    if (owner == versions.end()) continue;
+    const auto owner = group.versions.find(key.node);
+    if (owner == group.versions.end()) continue;
     TRY_ASSIGN(NodePtr node, parse_node(entry.value));
     owner->second.push_back({key, std::move(node)});
   }
-  return versions;
+  for (auto& [key, versions] : group.versions) {
+    if (get_range(key).end > range.begin) {  // The page has ended earlier.
+      TRY_ASSIGN(versions, load_all_versions(volume, key));
+    }
+    if (versions.empty() || versions.back().key.death_epoch != kLiveEpoch) continue;
+    // Otherwise the transaction reads it, while the volume's users wait.
+    const BlobSet& blobs = blobs_by_owner_.at(make_blob_owner(volume.get_id(), key));
+    if (std::ranges::any_of(get_extents(versions.back().node.get()), [&](const Extent& extent) {
+          return contains_blob(blobs, extent.blob);
+        }))
+      std::ignore = volume.get_node(key, kLiveView, ReadMode::kBlocking);
+  }
+  return {};
 }
 
 Result<Relocation> SegmentCleaner::copy_blobs_of(std::vector<NodeVersion> versions,

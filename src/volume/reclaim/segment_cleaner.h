@@ -28,21 +28,25 @@ class SegmentCleaner {
     Relocation relocation;
     bool is_applied = false;
   };
-  using BlobsByOwner = std::map<store::BlobOwner, BlobSet>;
-  using VersionsByNode = std::map<NodeKey, std::vector<NodeVersion>>;
+  // Nearby owners of one volume, which share a scan.
+  struct OwnerGroup {
+    VolumePtr volume;
+    std::map<NodeKey, std::vector<NodeVersion>> versions;
+  };
   using Plan = std::map<VolumePtr, std::vector<PlannedRelocation>>;
 
   bool has_too_many_read_errors() const { return read_error_count_ >= kMaxReadErrorCount; }
   // Appends the copies to `batch`.
   Result<Plan> copy_blobs(store::Batch& batch);
-  // Has an entry for `first`, and for the owners after it that the same scan covers.
-  Result<VersionsByNode> load_versions(const VolumeState& volume, BlobsByOwner::iterator first);
+  // Those of the next step, without their versions. Forgets the owners of removed volumes.
+  std::vector<OwnerGroup> select_owners();
+  Result<> load_versions(OwnerGroup& group) const;
   Result<Relocation> copy_blobs_of(std::vector<NodeVersion> versions, const store::BlobOwner& owner,
                                    const BlobSet& blobs, store::Batch& batch);
 
   PartitionContext& context_;
   const Catalog& catalog_;
-  BlobsByOwner blobs_by_owner_;  // Those that may still be referenced.
+  std::map<store::BlobOwner, BlobSet> blobs_by_owner_;  // Those that may still be referenced.
   std::set<store::BlobPointer> damaged_blobs_;
   int read_error_count_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <thread>
 #include "support/file_damage.h"
 #include "unit/volume/volume_fixture.h"
+#include "volume/volume_state.h"
 
 namespace cellfs::volume {
 namespace {
@@ -197,6 +198,28 @@ TEST_F(SmallDiskTest, OnlyTheHeavyUserWaitsForACheckpoint) {
     ASSERT_OK(mutate_as(PrincipalId{2}, {}));
     if (!heavy_commit && heavy_commit.error().code == ErrorCode::kBusy) break;
   }
+}
+
+TEST_F(SmallDiskTest, HeavyUserLeavesRoomForALightOneWhileTheCleanerIsStuck) {
+  options_.checkpoint_interval = 1h;
+  reopen_partition();
+  const auto overwrite_block = [this](Transaction& transaction) {
+    return transaction.write_file(file_, 0, block_);
+  };
+  const std::lock_guard lock(volume_->get_state().get_context().history_mutex);
+  Result<Commit> heavy_commit;
+  while (heavy_commit) heavy_commit = mutate_as(PrincipalId{1}, overwrite_block);
+  EXPECT_EQ(heavy_commit.error().code, ErrorCode::kBusy);
+  EXPECT_OK(mutate_as(PrincipalId{2}, overwrite_block));
+
+  // Maintenance has no allowance, and uses up the room.
+  pb::ServerStatus status;
+  for (const TimePoint deadline = Clock::now() + 120s; status.problems().empty();) {
+    ASSERT_LT(Clock::now(), deadline);
+    if (!volume_->mutate_and_wait(overwrite_block)) std::this_thread::sleep_for(100ms);
+    partition_->collect_status(status);
+  }
+  EXPECT_TRUE(status.problems(0).SerializeAsString().contains("waiting for cleaning work"));
 }
 
 TEST_F(SmallDiskTest, FilledByAnotherProgram) {
