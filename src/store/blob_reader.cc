@@ -124,6 +124,15 @@ Result<InspectedBlob> BlobReader::inspect_blob(const BlobPointer& blob) {
   return result;
 }
 
+Result<InspectedBlob> BlobReader::read_for_copy(const BlobPointer& blob) {
+  if (const auto cached = cache_.find(blob)) {
+    std::string data(cached->get(), blob.size);
+    if (compute_checksum(data) == blob.checksum)
+      return InspectedBlob{.state = BlobState::kIntact, .data = std::move(data)};
+  }
+  return inspect_blob(blob);
+}
+
 Result<std::shared_ptr<const File>> BlobReader::open_segment(SegmentId segment) {
   auto file = segments_.open_file(segment);
   if (file) return file;

@@ -28,6 +28,8 @@ class BlobReader {
   // Reads from disk, and repeats a read that fails or mismatches. Required before any lasting
   // decision about a blob. An error says nothing about the blob.
   Result<InspectedBlob> inspect_blob(const BlobPointer& blob);
+  // The same, unless the cache has data with the right checksum.
+  Result<InspectedBlob> read_for_copy(const BlobPointer& blob);
 
   void add_to_cache(const BlobPointer& blob, std::string_view data);
   void share_cached_data(const BlobPointer& blob, const BlobPointer& copy);  // If `blob` is cached.

@@ -37,6 +37,7 @@ class FrameBuilder {
 
   const FrameAddress& get_address() const { return address_; }
   std::string_view get_operations() const { return operations_; }
+  std::string_view get_descriptions() const { return descriptions_; }
   size_t get_blob_bytes() const { return blob_bytes_; }
   size_t get_size() const;  // With padding.
 

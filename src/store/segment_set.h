@@ -18,6 +18,7 @@ struct SegmentUsage {
   bool is_pinned = false;
 
   int64_t get_garbage_bytes() const { return static_cast<int64_t>(size) - live_bytes; }
+  bool is_nearly_empty() const { return live_bytes <= static_cast<int64_t>(size / 16); }
 };
 
 // The segment files of a store, with their sizes, live bytes and pins. Thread-safe.

@@ -143,6 +143,7 @@ void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result)
 
 void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) {
   if (!result) return record_failure(result.error());
+  recent_blob_lists_.add_frame(frame.get_address().segment, frame.get_descriptions());
   const std::lock_guard lock(apply_mutex_);
   {
     const std::lock_guard patch_lock(patch_mutex_);
@@ -312,9 +313,11 @@ Result<> Store::close_segments() {
   return write_checkpoint();
 }
 
-Result<SegmentContents> Store::list_blobs(SegmentId segment) {
-  TRY_ASSIGN(const auto file, segments_.open_for_scan(segment));
-  FrameReader reader(file, frame_salt_, segment, 0);
+Result<SegmentContents> Store::list_blobs(const SegmentUsage& segment) {
+  if (auto blobs = recent_blob_lists_.take_list(segment.id); blobs && segment.is_nearly_empty())
+    return SegmentContents{.blobs = *std::move(blobs), .is_complete = true};
+  TRY_ASSIGN(const auto file, segments_.open_for_scan(segment.id));
+  FrameReader reader(file, frame_salt_, segment.id, 0);
   SegmentContents contents;
   while (true) {
     TRY_ASSIGN(const std::optional<Frame> frame, reader.read_frame());

@@ -16,6 +16,7 @@
 #include "store/key_index.h"
 #include "store/log_throttle.h"
 #include "store/options.h"
+#include "store/recent_blob_lists.h"
 #include "store/segment_writer.h"
 #include "store/value_patch.h"
 
@@ -99,7 +100,8 @@ class Store {
   std::vector<SegmentUsage> list_cleanable_segments() const;
   // Makes the segments that are being written cleanable.
   Result<> close_segments();
-  Result<SegmentContents> list_blobs(SegmentId segment);
+  // Reads the cleanable `segment` ahead for the copies of its blobs, unless it has few live bytes.
+  Result<SegmentContents> list_blobs(const SegmentUsage& segment);
   Result<> remove_segment(SegmentId segment);
   Path get_segment_path(SegmentId segment) const { return segments_.get_path(segment); }
 
@@ -145,6 +147,7 @@ class Store {
   LogThrottle throttle_;
   LogThrottle space_throttle_;
   PatchEncoder patch_encoder_;
+  RecentBlobLists recent_blob_lists_;
   BlobReader blob_reader_;
   std::unique_ptr<TableSet> tables_;
   std::unique_ptr<KeyIndex> index_;

@@ -144,7 +144,7 @@ Result<Relocation> SegmentCleaner::copy_blobs_of(std::vector<NodeVersion> versio
       if (!contains_blob(blobs, extent.blob) || relocation.moves.contains(extent.blob)) continue;
       if (damaged_blobs_.contains(extent.blob) || has_too_many_read_errors()) continue;
       TRY_ASSIGN(const store::InspectedBlob blob,
-                 context_.store->get_blob_reader().inspect_blob(extent.blob));
+                 context_.store->get_blob_reader().read_for_copy(extent.blob));
       if (blob.state != store::BlobState::kIntact) {
         damaged_blobs_.insert(extent.blob);
         if (blob.state == store::BlobState::kUnreadable) ++read_error_count_;

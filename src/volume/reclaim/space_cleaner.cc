@@ -75,9 +75,7 @@ Result<bool> SpaceCleaner::run_cleaning_step() {
         space.needs_cleaning() &&
         std::cmp_greater(emptied_bytes_, space.get_headroom(store::SpaceUse::kData))));
     if (candidates_.empty()) select_segments();
-    const bool is_nearly_empty =
-        !candidates_.empty() &&
-        std::cmp_less_equal(candidates_.back().live_bytes, candidates_.back().size / 16);
+    const bool is_nearly_empty = !candidates_.empty() && candidates_.back().is_nearly_empty();
     const bool is_space_short = space.needs_cleaning();
     if (!is_nearly_empty) {
       if (!is_space_short && !exceeds_garbage(kLiveBytesPerGarbageByte, 0)) return false;
@@ -176,7 +174,7 @@ Result<> SpaceCleaner::relocate_blobs() {
   const auto run_step = [&]() -> Result<> {
     if (!cleaning_) {
       candidates_.pop_back();
-      TRY_ASSIGN(const store::SegmentContents contents, store_.list_blobs(segment.id));
+      TRY_ASSIGN(const store::SegmentContents contents, store_.list_blobs(segment));
       cleaning_.emplace(segment, contents.is_complete,
                         SegmentCleaner(context_, catalog_, contents.blobs));
     }
