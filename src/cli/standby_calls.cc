@@ -48,14 +48,16 @@ Task<Result<>> wait_for_assigned_standbys(Context& context) {
   uint64_t min_count = UINT64_MAX;
   TimePoint advance_time = Clock::now();
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
-    CO_TRY_ASSIGN(const auto reply, co_await context.location.read<pb::GetProtectionStatus>(
-                                        {}, Clock::now() + kServerOutageTimeout));
-    if (!reply.status().enforces_standbys()) {
+    const auto reply = co_await context.location.read<pb::GetProtectionStatus>({}, Clock::now() + kServerOutageTimeout);
+    if (!reply && reply.error().code != ErrorCode::kUnsupported) {
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the default is on, but {}", reply.error().message);
+    }
+    if (!reply || !reply->status().enforces_standbys()) {
       co_return make_error(ErrorCode::kOutcomeUnknown,
                            "only new volumes get a standby: upgrade every location server, and "
                            "repeat the command");
     }
-    const pb::VolumeSample& volumes = reply.status().without_standby();
+    const pb::VolumeSample& volumes = reply->status().without_standby();
     if (volumes.count() == 0) co_return {};
     if (volumes.count() < min_count) advance_time = Clock::now();
     min_count = std::min(min_count, volumes.count());

@@ -22,9 +22,13 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   assessment.has_draining_standby = standby.is_draining;
   assessment.has_full_standby = standby.is_full(store_id);
   assessment.has_stopping_primary = primary.state == ServerState::kStopping;
-  assessment.is_away_from_home = entry.home_server() == standby.name && entry.purge_time_ns() == 0 &&
-                                 standby.can_take_over(store_id) && standby.may_regain_volumes && !standby.is_draining &&
-                                 !assessment.has_slow_standby;
+  const ServerView& home = cell.get_server(entry.home_server());
+  if (home.accepts_copies() && home.may_regain_volumes && entry.purge_time_ns() == 0) {
+    assessment.is_away_from_home =
+        &home == &standby && standby.can_take_over(store_id) && !assessment.has_slow_standby;
+    assessment.lacks_copy_at_home =
+        &home != &standby && &home != &primary && !(cell.spans_zones() && home.zone == primary.zone);
+  }
   assessment.has_next_standby = !entry.next_standby_server().empty();
   assessment.has_handover = entry.job().is_handover();
 }
@@ -78,6 +82,7 @@ AssessedVolume::AssessedVolume(const CellView& cell, const pb::VolumeEntry& entr
       primary_index(cell.get_server(entry.server()).index),
       standby_index(cell.get_server(entry.standby().server()).index),
       next_standby_index(cell.get_server(entry.next_standby_server()).index),
+      home_index(cell.get_server(entry.home_server()).index),
       silent_former_index(find_silent_former_index(cell, entry)),
       assessment(assessment),
       has_job(entry.has_job()),

@@ -19,7 +19,8 @@ struct Assessment {
   bool has_draining_standby = false;
   bool has_full_standby = false;
   bool has_stopping_primary = false;
-  bool is_away_from_home = false;
+  bool is_away_from_home = false;  // The home server has the standby, and can take the volume.
+  bool lacks_copy_at_home = false;
   bool has_silent_replica = false;
   bool has_replica_replacement = false;
   bool has_next_standby = false;
@@ -39,6 +40,7 @@ struct AssessedVolume {
   uint16_t primary_index;
   uint16_t standby_index;
   uint16_t next_standby_index;
+  uint16_t home_index;
   uint16_t silent_former_index;  // Of a former standby that was_silent and still has its disk.
   Assessment assessment;
   bool has_job;

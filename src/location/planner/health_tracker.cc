@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/repeated_field.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kMaxInterval = 1s;
 constexpr Duration kServerProbation = 1s;
 constexpr Duration kFailoverProbation = 1min;
+constexpr Duration kZoneBootTimeout = 2min;
 constexpr Duration kMaxProbation = 1h;
 // Hardware is slow if its latency exceeds both the floor and this multiple of its peers' median.
 // The floors exceed what any healthy disk or campus link needs, so unlike hardware can mix.
@@ -71,6 +73,7 @@ CellView HealthTracker::observe_cell(const Observation& observation) {
     if (entry.kind() == pb::SERVER_KIND_FILE && !is_retired)
       servers.push_back(observe_server(observation, entry));
   }
+  mark_booting_zones(servers);
   speed_changes_.clear();
   judge_disks(observation);
   judge_links(observation);
@@ -106,6 +109,17 @@ ServerView HealthTracker::observe_server(const Observation& observation,
     partition.is_full = duration >= kFullTimeout;
   }
   return server;
+}
+
+void HealthTracker::mark_booting_zones(std::vector<ServerView>& servers) const {
+  std::set<std::string_view> zones;
+  for (const ServerView& server : servers) {
+    if (server.state == ServerState::kLost) zones.insert(server.zone);
+  }
+  for (const ServerView& server : servers) {
+    if (records_.at(server.name).running_duration >= kZoneBootTimeout) zones.erase(server.zone);
+  }
+  for (ServerView& server : servers) server.is_zone_booting = zones.contains(server.zone);
 }
 
 ServerState HealthTracker::judge_state(const Observation& observation, const pb::ServerEntry& entry,

@@ -65,6 +65,7 @@ class HealthTracker {
   ServerView observe_server(const Observation& observation, const pb::ServerEntry& entry);
   ServerState judge_state(const Observation& observation, const pb::ServerEntry& entry,
                           bool is_working);
+  void mark_booting_zones(std::vector<ServerView>& servers) const;
   void judge_disks(const Observation& observation);
   void judge_links(const Observation& observation);
   // Returns whether the verdict should change.

@@ -10,14 +10,14 @@
 namespace cellfs::location {
 namespace {
 
-// A standby leaves a full disk only for one that will not have to pass it on.
-constexpr uint64_t kMaxReliefTargetPercent = 80;
+// A standby that could stay moves only to a disk that will not have to pass it on.
+constexpr uint64_t kMaxOptionalTargetPercent = 80;
 // Their sizes are unknown and their space returns late, so more could empty the disk needlessly.
 constexpr size_t kMaxReliefCount = 4;
 
 bool needs_other_standby(const Assessment& assessment) {
   return assessment.has_slow_standby || assessment.has_draining_standby ||
-         assessment.is_in_one_zone || assessment.has_full_standby;
+         assessment.is_in_one_zone || assessment.has_full_standby || assessment.lacks_copy_at_home;
 }
 
 class Round {
@@ -57,7 +57,7 @@ class Round {
   }
 
  private:
-  using Search = std::tuple<uint16_t, uint16_t, bool, bool, uint64_t>;
+  using Search = std::tuple<uint16_t, uint16_t, size_t, bool, bool, uint64_t>;
 
   struct Work {
     size_t fill_count = 0;  // That the server sends.
@@ -161,7 +161,7 @@ class Round {
   // Remembers a search that found nothing, because it would fail for most volumes of that pair.
   const ServerView* choose_standby_server(const AssessedVolume& volume,
                                           const CopyRequirements& requirements) {
-    const Search search(volume.primary_index, volume.standby_index, requirements.needs_other_zone,
+    const Search search(volume.primary_index, volume.standby_index, requirements.needs_home ? volume.home_index : kNoServerIndex, requirements.needs_other_zone,
                         requirements.is_elective, requirements.max_used_percent);
     if (failed_searches_.contains(search)) return nullptr;
     const ServerView* target =
@@ -184,12 +184,13 @@ class Round {
     const bool must_leave = assessment.has_slow_standby || assessment.has_draining_standby;
     // That exchange of roles comes first, and leaves the standby where the primary is now.
     if (!must_leave && assessment.has_slow_primary) return;
-    const bool is_relief = !must_leave && !assessment.is_in_one_zone;
+    const bool is_optional = !must_leave && !assessment.is_in_one_zone;
+    const bool is_relief = is_optional && assessment.has_full_standby;
     if (is_relief && work_[volume.standby_index].relief_count >= kMaxReliefCount) return;
     const ServerView* target = choose_standby_server(
         volume,
-        {.is_elective = true, .max_used_percent = is_relief ? kMaxReliefTargetPercent : 100,
-         .needs_other_zone = !must_leave && cell_.spans_zones()});
+        {.is_elective = true, .max_used_percent = is_optional ? kMaxOptionalTargetPercent : 100,
+         .needs_other_zone = !must_leave && cell_.spans_zones(), .needs_home = is_optional && !is_relief});
     if (!target) return;
     if (assessment.has_full_standby) ++work_[volume.standby_index].relief_count;
     const bool can_fill_first =

@@ -98,8 +98,12 @@ const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& en
   using Rank = std::tuple<size_t, bool, bool, bool, bool>;
   return choose_server(entry.id(), requirements, [&](const ServerView& server) {
     const bool is_in_zone = targets_[server.index].zone_index == targets_[primary.index].zone_index;
-    if (&server == &primary || &server == &standby || (is_in_zone && requirements.needs_other_zone))
+    if (&server == &primary || &server == &standby ||
+        (requirements.needs_home && &server != &home) ||
+        // The first server to return would otherwise get its whole zone's share.
+        (requirements.needs_other_zone && (is_in_zone || server.is_zone_booting))) {
       return std::optional<Rank>();
+    }
     const size_t failure_rank = history_.get_failure_rank(entry.id(), server.name);
     const bool is_unstable = server.state != ServerState::kStable;
     if (requirements.is_elective && (failure_rank != 0 || is_unstable))

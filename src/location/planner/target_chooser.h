@@ -15,6 +15,7 @@ struct CopyRequirements {
   bool is_elective = false;
   uint64_t max_used_percent = 100;  // Of the target's disk, beside client::has_space_for_copy.
   bool needs_other_zone = false;
+  bool needs_home = false;
 };
 
 class TargetChooser {

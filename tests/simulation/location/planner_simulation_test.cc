@@ -93,6 +93,23 @@ TEST_F(PlannerTest, CopiesSeparateAndVolumesReturnAfterTheOutageOfAZone) {
   expect_no_further_steps();
 }
 
+TEST_F(PlannerTest, ServersOfAZoneThatBootOneByOneAllRegainTheirShare) {
+  const size_t primary_count = cell_.count_primaries(0);
+  for (const size_t index : {0, 2, 4, 6}) cell_.kill_server(index);
+  cell_.run_for(5min);
+  for (const size_t index : {0, 2, 4}) {
+    cell_.start_server(index);
+    cell_.run_for(30s);
+  }
+  cell_.run_for(10min);
+  EXPECT_EQ(cell_.count_volumes(is_in_one_zone), 0);
+  EXPECT_LT(cell_.count_standbys(0), 2 * cell_.count_standbys(4));
+  cell_.start_server(6);
+  cell_.run_for(5min);
+  for (const size_t index : {0, 2, 4, 6}) EXPECT_EQ(cell_.count_primaries(index), primary_count);
+  expect_no_further_steps();
+}
+
 TEST_F(PlannerTest, ServerThatKeepsCrashingRegainsItsVolumesLessAndLessOften) {
   int failover_count = 0;
   for (int minute = 0; minute < 30; ++minute) {
