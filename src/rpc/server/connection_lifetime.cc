@@ -39,18 +39,21 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
 void ServerConnection::request_handshake() {
   phase_ = Phase::kAwaitingSlot;
   if (shard_->get_context().clients.add_handshake(digests_.session, *this))
-    return expedite_handshake();
+    return shard_->get_handshakes().expedite_connection(weak_from_this());
   shard_->get_handshakes().request_slot(weak_from_this(), Clock::now());
 }
 
 void ServerConnection::post_expedite() {
-  shard_->post([self = shared_from_this()] { self->expedite_handshake(); });
+  shard_->post([self = shared_from_this()] {
+    self->shard_->get_handshakes().expedite_connection(self);
+  });
 }
 
-void ServerConnection::expedite_handshake() {
-  is_expedited_ = true;
-  shard_->get_handshakes().force_slot(*this);
-  if (phase_ == Phase::kHandshaking && is_queued()) sched::FairQueue::move_to_front(*this);
+bool ServerConnection::promote_key_exchange() {
+  if (phase_ != Phase::kHandshaking || transport_->has_started_handshake() || !is_queued())
+    return false;
+  sched::FairQueue::move_to_front(*this);
+  return true;
 }
 
 bool ServerConnection::begin_handshake() {

@@ -9,6 +9,7 @@ namespace cellfs::rpc {
 
 // Limits the number of concurrent handshakes, and orders the connections that wait for a slot.
 // Connection::begin_handshake takes the slot, or returns false if it no longer needs one.
+// Connection::promote_key_exchange gives it the next turn, or returns false if it has had its first.
 template <typename Connection>
 class HandshakeQueue {
  public:
@@ -23,13 +24,26 @@ class HandshakeQueue {
     assign_slots(now);
   }
 
-  // Exceeds the limit if necessary. A request of `connection` may be pending.
-  void force_slot(Connection& connection) {
-    if (connection.begin_handshake()) --free_slot_count_;
+  // Lets `connection` precede all that are not expedited, if necessary beyond the limit of slots.
+  void expedite_connection(std::weak_ptr<Connection> connection) {
+    expedited_.push_back(std::move(connection));
+    promote_expedited_connection();
+  }
+
+  // Call it after each turn of a handshake. Only the oldest is promoted: each client that connects
+  // can cause further ones to be expedited, which would overtake it for the whole storm.
+  void promote_expedited_connection() {
+    for (; !expedited_.empty(); expedited_.pop_front()) {
+      const auto connection = expedited_.front().lock();
+      if (!connection) continue;
+      if (connection->begin_handshake()) --free_slot_count_;
+      if (connection->promote_key_exchange()) return;
+    }
   }
 
   void release_slot(TimePoint now) {
     ++free_slot_count_;
+    promote_expedited_connection();
     assign_slots(now);
   }
 
@@ -50,12 +64,13 @@ class HandshakeQueue {
       } else {
         waiters_.pop_front();
       }
-      if (connection) force_slot(*connection);
+      if (connection && connection->begin_handshake()) --free_slot_count_;
     }
   }
 
   int64_t free_slot_count_;
   std::deque<Waiter> waiters_;
+  std::deque<std::weak_ptr<Connection>> expedited_;
 };
 
 }  // namespace cellfs::rpc

@@ -36,7 +36,7 @@ void ServerConnection::schedule_turn() {
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? input_time + sched::kQueueTimeout : TimePoint::max());
   // A handshake ends before another begins. Its client can no longer be told that it waits.
-  if (phase_ == Phase::kHandshaking && (is_expedited_ || transport_->has_started_handshake()))
+  if (phase_ == Phase::kHandshaking && transport_->has_started_handshake())
     sched::FairQueue::move_to_front(*this);
 }
 
@@ -73,6 +73,7 @@ void ServerConnection::run_turn(const Turn& turn) {
   is_in_turn_ = false;
   charge_flow(flow, shard_->get_scheduler().measure_turn(turn));
   if (result) schedule_turn();
+  if (phase_ == Phase::kHandshaking) shard_->get_handshakes().promote_expedited_connection();
 }
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {

@@ -35,6 +35,7 @@ class ServerConnection : public Peer,
   // The connection's life, in connection_lifetime.cc.
   // Takes a handshake slot. Returns false if the connection does not wait for one.
   bool begin_handshake();
+  bool promote_key_exchange();  // See HandshakeQueue.
   void close();
   void evict(pb::RefusalReason reason);
   bool has_ended() const { return has_ended_; }  // Thread-safe. Input may remain.
@@ -87,7 +88,6 @@ class ServerConnection : public Peer,
 
   // In connection_lifetime.cc.
   void request_handshake();
-  void expedite_handshake();
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   void close_with_error(const Error& error);
@@ -99,7 +99,6 @@ class ServerConnection : public Peer,
   std::shared_ptr<Account> account_;
   Phase phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
-  bool is_expedited_ = false;  // Its handshake precedes the others.
   std::atomic<bool> has_ended_ = false;
   TimePoint readable_time_ = TimePoint::max();  // Since when the socket has had unread input.
   std::atomic<TimePoint> receive_time_ = Clock::now();

@@ -9,12 +9,15 @@ constexpr TimePoint kStart(1h);
 
 struct FakeConnection {
   bool begin_handshake() {
+    if (std::ranges::count(started_indexes, index) > 0) return false;
     started_indexes.push_back(index);
     return true;
   }
+  bool promote_key_exchange() const { return !has_had_turn; }
 
   int index;
   std::vector<int>& started_indexes;
+  bool has_had_turn = false;
 };
 
 // Connection i arrives at i seconds, and connection 0 takes the only slot.
@@ -52,6 +55,18 @@ TEST_F(HandshakeQueueTest, ReturnsToArrivalOrderWhenTheOldestHasClosed) {
   connections_[1].reset();
   finish_handshakes(2, 4500ms);
   EXPECT_EQ(started_indexes_, (std::vector{0, 2, 3}));
+}
+
+TEST_F(HandshakeQueueTest, ExpeditedConnectionsNeedNoSlotAndKeepTheirOrder) {
+  queue_.expedite_connection(connections_[2]);
+  queue_.expedite_connection(connections_[3]);
+  EXPECT_EQ(started_indexes_, (std::vector{0, 2}));
+  connections_[2]->has_had_turn = true;
+  queue_.promote_expedited_connection();
+  finish_handshakes(2, 4s);
+  EXPECT_EQ(started_indexes_, (std::vector{0, 2, 3}));
+  finish_handshakes(1, 4s);
+  EXPECT_EQ(started_indexes_, (std::vector{0, 2, 3, 1}));
 }
 
 }  // namespace
