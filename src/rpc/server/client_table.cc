@@ -3,6 +3,11 @@
 #include "rpc/server/server_connection.h"
 
 namespace cellfs::rpc {
+namespace {
+
+constexpr size_t kAwaitedGenerationSize = 16384;
+
+}  // namespace
 
 ClientTable::Refusal ClientTable::find_refusal(const ClientDigests& digests, bool checks_token) {
   const auto entry = connections_.find(digests.session);
@@ -51,16 +56,15 @@ void ClientTable::await_session(Digest session) {
   if (session == Digest{} || (connection != connections_.end() && !connection->second->has_ended()))
     return;
   if (const auto entry = handshakes_.extract(session)) return entry.mapped()->post_expedite();
-  get_awaited_entry(session) = session;
+  auto& [current, previous] = awaited_sessions_;
+  if (current.size() == kAwaitedGenerationSize) previous = std::exchange(current, {});
+  current.insert(session);
 }
 
 bool ClientTable::add_handshake(Digest session, ServerConnection& connection) {
   if (session == Digest{}) return false;
   const std::scoped_lock lock(mutex_);
-  if (Digest& entry = get_awaited_entry(session); entry == session) {
-    entry = {};
-    return true;
-  }
+  if (awaited_sessions_[0].erase(session) + awaited_sessions_[1].erase(session) > 0) return true;
   handshakes_[session] = &connection;
   return false;
 }

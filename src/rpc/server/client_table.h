@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "rpc/server/admission.h"
 #include "rpc/tls/tls.h"
@@ -40,15 +41,12 @@ class ClientTable {
 
  private:
   Refusal find_refusal(const ClientDigests& digests, bool checks_token);
-  Digest& get_awaited_entry(Digest session) {
-    return awaited_sessions_[std::to_underlying(session) % awaited_sessions_.size()];
-  }
 
   std::mutex mutex_;
   std::unordered_map<Digest, ServerConnection*> connections_;  // By session.
   std::unordered_map<Digest, ServerConnection*> handshakes_;   // By session.
-  // A direct-mapped cache, which needs no expiry. A collision only costs a handshake its priority.
-  std::array<Digest, 16384> awaited_sessions_{};
+  // Two generations, so that those which never return need no expiry. The first is the current one.
+  std::array<std::unordered_set<Digest>, 2> awaited_sessions_;
   ConnectionThrottle throttle_;
 };
 

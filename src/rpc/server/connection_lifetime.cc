@@ -16,6 +16,8 @@ constexpr Duration kQueuedAlertInterval = 3s;  // Clients give up after 5 s of s
 constexpr Duration kProgressInterval = 30s;
 // A connection that has been silent for longer yields to a new one of its session.
 constexpr Duration kResponsiveInterval = 2s;
+// Sooner after a notification, other input is no sign that its confirmation has arrived.
+constexpr Duration kConfirmationDelay = 50ms;
 constexpr Duration kAcceptDeferral = 1s;  // See defer_accept.
 
 }  // namespace
@@ -34,6 +36,13 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
   if (get_unread_size(transport_->get_socket()) == 0)
     receive_time_ = Clock::now() - kAcceptDeferral;
   timer_.start_at(Clock::now() + sched::kQueueTimeout, [this] { check_handshake(); });
+}
+
+void ServerConnection::record_end() {
+  if (has_ended_.exchange(true) || phase_ != Phase::kEstablished) return;
+  if (get_receive_time() < notification_time_ ||
+      Clock::now() < notification_time_ + kConfirmationDelay)
+    shard_->get_context().clients.await_session(digests_.session);
 }
 
 void ServerConnection::request_handshake() {
@@ -174,9 +183,9 @@ void ServerConnection::close_with_error(const Error& error) {
 }
 
 void ServerConnection::close() {
+  record_end();
   const Phase phase = std::exchange(phase_, Phase::kClosed);
   if (phase == Phase::kClosed) return;
-  has_ended_ = true;
   const std::shared_ptr<Peer> self = shared_from_this();
   credits_.leave_gate();
   if (phase == Phase::kEstablished) {

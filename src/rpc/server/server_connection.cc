@@ -12,7 +12,7 @@ void ServerConnection::handle_ready() {
   prefetch_object(account_.get());
   prefetch_shared_object(identity_.get_identity().get());
   // A client that has given up costs no key exchange.
-  if (transport_->is_closed_by_peer()) has_ended_ = true;
+  if (transport_->is_closed_by_peer()) record_end();
   if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
   if (phase_ == Phase::kAccepted && transport_->can_receive()) request_handshake();
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
@@ -177,7 +177,9 @@ Peer::Notifier ServerConnection::make_notifier() {
     shard->post([&shard = *shard, weak_self, session, frame = std::move(frame)]() mutable {
       const auto self = weak_self.lock();
       if (!self || self->has_ended_) shard.get_context().clients.await_session(session);
-      if (self) self->send_frame(std::move(frame));
+      if (!self) return;
+      self->notification_time_ = Clock::now();
+      self->send_frame(std::move(frame));
     });
   };
 }

@@ -88,6 +88,7 @@ class ServerConnection : public Peer,
 
   // In connection_lifetime.cc.
   void request_handshake();
+  void record_end();
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   void close_with_error(const Error& error);
@@ -120,6 +121,7 @@ class ServerConnection : public Peer,
   SessionId session_{};
   ClientDigests digests_;
   std::string channel_binding_;
+  TimePoint notification_time_;  // Of the last one.
 };
 
 }  // namespace cellfs::rpc
