@@ -53,9 +53,8 @@ void ServerConnection::request_handshake() {
 }
 
 void ServerConnection::post_expedite() {
-  shard_->post([self = shared_from_this()] {
-    self->shard_->get_handshakes().expedite_connection(self);
-  });
+  shard_->post(
+      [self = shared_from_this()] { self->shard_->get_handshakes().expedite_connection(self); });
 }
 
 bool ServerConnection::promote_key_exchange() {

@@ -9,7 +9,8 @@ namespace cellfs::rpc {
 
 // Limits the number of concurrent handshakes, and orders the connections that wait for a slot.
 // Connection::begin_handshake takes the slot, or returns false if it no longer needs one.
-// Connection::promote_key_exchange gives it the next turn, or returns false if it has had its first.
+// Connection::promote_key_exchange gives it the next turn, or returns false if it has had its
+// first.
 template <typename Connection>
 class HandshakeQueue {
  public:
