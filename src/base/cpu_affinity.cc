@@ -37,9 +37,15 @@ void pin_thread(size_t index) {
   sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
-void unpin_thread() {
-  const cpu_set_t cpus = get_process_cpus();
-  sched_setaffinity(0, sizeof(cpus), &cpus);
+void unpin_thread() { confine_thread(0, 0); }
+
+void confine_thread(pid_t thread_id, size_t first_index) {
+  cpu_set_t cpus = get_process_cpus();
+  for (size_t cpu = 0, cpu_index = 0; cpu < CPU_SETSIZE && cpu_index < first_index; ++cpu) {
+    cpu_index += CPU_ISSET(cpu, &cpus) ? 1 : 0;
+    CPU_CLR(cpu, &cpus);
+  }
+  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
 }
 
 void report_busy_period(TimePoint start_time) {

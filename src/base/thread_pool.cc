@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -19,7 +20,7 @@ void set_thread_name(const std::string& name) {
 
 size_t get_cpu_count() {
   cpu_set_t cpus;
-  CHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0);
+  CHECK(sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0);
   return CPU_COUNT(&cpus);
 }
 

@@ -1,5 +1,7 @@
 #include "sched/cpu_gate.h"
 
+#include <utility>
+
 namespace cellfs::sched {
 
 void CpuGate::add_backlog(Duration change, bool is_light) {
@@ -36,7 +38,12 @@ void CpuGate::update_heavy_share(TimePoint now) {
 }
 
 std::optional<CpuGate::Admission> CpuGate::pop_admission(TimePoint now) {
-  if (!queue_.has_next()) return std::nullopt;
+  if (!queue_.has_next()) {
+    // Otherwise the grants for a steady user's writes would add up to a debt on an idle server.
+    if (now > total_.free_time)
+      queue_.record_idle_capacity((now - std::exchange(total_.free_time, now)) / 1ns);
+    return std::nullopt;
+  }
   FairQueue::Flow& flow = *queue_.peek_next().get_flow();
   const bool is_light = queue_.is_light(flow);
   if (!(is_light || queue_.is_under_minimum_share(flow) ? light_ : total_).is_open(now))

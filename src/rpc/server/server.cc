@@ -3,12 +3,11 @@
 #include <sys/socket.h>
 
 #include "auth/token.h"
-#include "base/cpu_affinity.h"
 #include "base/daemon.h"
 #include "base/thread_pool.h"
-#include "base/thread_priority.h"
 #include "rpc/refusal.h"
 #include "rpc/server/shard.h"
+#include "runtime/cpu_partition.h"
 #include "runtime/socket.h"
 
 namespace cellfs::rpc {
@@ -89,6 +88,7 @@ struct Server::State {
   std::vector<std::shared_ptr<Shard>> shards;
   // Has its own thread, because a connection storm would starve the users of a shard that accepted.
   EventLoop accept_loop;
+  std::optional<CpuPartition> cpus;
   std::vector<std::jthread> threads;
   FileDescriptor listener;
   uint16_t port = 0;
@@ -148,17 +148,14 @@ Result<> Server::start() {
   state_->port = get_local_port(state_->listener.get());
   state_->accept_timer.emplace(state_->accept_loop);
   state_->watch_listener();
-  // With a loop for each CPU, the kernel would often let two loops share one.
-  const bool pins_threads = options.thread_count == get_cpu_count();
+  if (CpuPartition::applies_to(options.thread_count))
+    state_->cpus.emplace(state_->accept_loop, options.thread_count);
   for (const auto& shard : state_->shards) {
     const size_t index = state_->threads.size();
     const std::string name = fmt::format("{}-{}", options.thread_name, index);
-    state_->threads.emplace_back([shard, name, index, pins_threads] {
+    state_->threads.emplace_back([shard, name, index, &cpus = state_->cpus] {
       set_thread_name(name);
-      if (pins_threads) {
-        pin_thread(index);
-        set_thread_priority(ThreadPriority::kEventLoop);
-      }
+      if (cpus) cpus->pin_loop(index);
       shard->run();
     });
   }

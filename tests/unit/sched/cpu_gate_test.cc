@@ -73,6 +73,18 @@ TEST_F(CpuGateTest, UserWhoUsesFourLoopsHasAQuarterOfAShareOnEach) {
   EXPECT_NEAR(to_seconds(users_[0].admitted_time) / to_seconds(users_[1].admitted_time), 4, 0.1);
 }
 
+TEST_F(CpuGateTest, SteadyUserOfAnIdleLoopIsLightWhenAnotherBeginsToWait) {
+  auto& [steady_user, other_user] = users_;
+  for (int count = 0; count < 100; ++count, now_ += 20ms) {
+    EXPECT_FALSE(gate_.pop_admission(now_));
+    add_user(steady_user);
+    if (const auto admission = gate_.pop_admission(now_))
+      gate_.charge_admission(*admission, kTurnDuration, now_);
+  }
+  add_user(other_user);
+  EXPECT_FALSE(gate_.is_over_share(steady_user.flow));
+}
+
 TEST_F(CpuGateTest, SpeculativeCallsUseUpAShareOnlyWhileAnotherUserWaits) {
   auto& [waiting_user, speculative_user] = users_;
   gate_.record_usage(speculative_user.flow, kLoopBurst);
