@@ -169,7 +169,8 @@ class RetireZone : public CellCommand {
                       co_await context.location.list_volumes(
                           node.name(), Consistency::kLinearizable, get_step_deadline(context)));
         count += std::ranges::count_if(entries, [&](const pb::VolumeEntry& entry) {
-          return entry.server() == node.name() && entry.standby().is_in_sync();
+          return (entry.server() == node.name() && entry.standby().is_in_sync()) ||
+                 entry.job().adopts_copy();
         });
       }
       CO_TRY_ASSIGN(const auto survey,

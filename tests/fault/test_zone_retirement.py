@@ -52,6 +52,37 @@ def test_cell_is_healthy_after_one_command(start_cell, member_zones):
         assert show_volume(cell, name)["standby"]["is_in_sync"]
 
 
+@pytest.mark.parametrize("server", ["file-1", "file-0"], ids=["eviction", "takeover"])
+def test_mount_forgets_the_writes_that_only_the_lost_majority_had(start_cell, start_mount,
+                                                                  tmp_path, server):
+    """The survivors miss the end of the term, so their copy continues without those writes."""
+    cell, nodes = start_cell_in_zones(start_cell, ["north", "north", "south"])
+    name = cell.create_volume("--server", server)
+    cell.write_file(f"{name}:/file", b"first")
+    cell.run("volume", "release", name)
+    backup_command = ["backup", "run", "--volume", name, "--repository", tmp_path / "repository"]
+    cell.run(*backup_command)
+    cell.run("status", "--wait")
+    path = start_mount(cell, name).path
+    survivors = sorted(cell.get_nodes().keys() - nodes)
+    stop_zone(cell, survivors)
+    (path / "lost").write_bytes(b"lost")
+    assert (path / "lost").read_bytes() == b"lost"
+    stop_zone(cell, nodes)
+    for node in survivors:
+        cell.start_node(node)
+
+    cell.run("zone", "retire", "north")
+    (start_mount(cell, name).path / "new").write_bytes(b"next")  # Same inode number and version.
+    assert {child.name: child.read_bytes() for child in path.iterdir()} == {"file": b"first",
+                                                                            "new": b"next"}
+    assert cell.read_file(f"{name}.readonly:/file") == b"first"
+    cell.run("status", "--wait")
+    cell.run(*backup_command)
+    cell.run("volume", "release", name)
+    assert cell.read_file(f"{name}.readonly:/new") == b"next"
+
+
 def test_running_zone_is_refused_and_a_lost_volume_is_named(start_cell):
     cell, nodes = start_cell_in_zones(start_cell, ["south"])
     name = cell.create_volume("--server", "file-1")

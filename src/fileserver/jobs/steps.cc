@@ -133,13 +133,7 @@ Task<Result<>> adopt_copy(Context& context, LocalVolume& local, const pb::Volume
       local.read_write,
       context.claims.make_guard(*claim, [&](volume::Transaction& transaction) -> Result<> {
         edit_state(transaction, [&](pb::CopyState& state) { state.set_job_id(entry.job().id()); });
-        if (transaction.get_metadata().volume().incarnation() == entry.incarnation()) return {};
-        transaction.edit_descriptor().set_incarnation(entry.incarnation());
-        const SnapshotId released =
-            get_labelled_snapshot(transaction.get_metadata(), make_release_label(entry.release()));
-        if (released != SnapshotId{}) TRY(transaction.set_label(kFormerReleaseLabel, released));
-        remove_release_labels(transaction);
-        return {};
+        return adopt_incarnation(transaction, entry);
       })));
   context.files.break_volume_callbacks(local.id, [] {});
   context.files.break_release_callbacks(local.id);
@@ -186,6 +180,16 @@ Task<Result<>> run_local_step(Context& context, LocalVolume& local, Step step,
 }
 
 }  // namespace
+
+Result<> adopt_incarnation(volume::Transaction& transaction, const pb::VolumeEntry& entry) {
+  if (transaction.get_metadata().volume().incarnation() == entry.incarnation()) return {};
+  transaction.edit_descriptor().set_incarnation(entry.incarnation());
+  const SnapshotId released =
+      get_labelled_snapshot(transaction.get_metadata(), make_release_label(entry.release()));
+  if (released != SnapshotId{}) TRY(transaction.set_label(kFormerReleaseLabel, released));
+  remove_release_labels(transaction);
+  return {};
+}
 
 Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, VolumeFacts facts) {
   const auto entry = local.entry;  // Keeps the steps' references valid when local.entry changes.

@@ -19,6 +19,9 @@ pb::JobCompletion make_completion(const pb::VolumeEntry& entry, const Result<>& 
 // A claim by the entry's job, which waits for the current holder.
 ClaimRequest make_job_claim(const pb::VolumeEntry& entry, std::string purpose);
 
+// Gives a copy the entry's incarnation, after which no client uses what it has cached.
+Result<> adopt_incarnation(volume::Transaction& transaction, const pb::VolumeEntry& entry);
+
 // Makes an empty volume the read-write one, as the work of the entry's job.
 Task<Result<>> create_empty_volume(Context& context, LocalVolume& local, pb::VolumeEntry entry,
                                    volume::TransactionHook guard = {});

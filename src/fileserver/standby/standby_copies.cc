@@ -9,6 +9,7 @@
 #include "base/busy_error.h"
 #include "base/log.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/standby/standby_control.h"
 #include "location_client/copy_space.h"
@@ -163,7 +164,9 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current,
         for (const auto& [label, snapshot] :
              list_labels(transaction.get_metadata(), kJobLabelPrefix))
           transaction.remove_label(label);
-        return {};
+        // The promotion has raised it if this copy may lack acknowledged changes.
+        if (transaction.get_metadata().volume().incarnation() >= entry->incarnation()) return {};
+        return adopt_incarnation(transaction, *entry);
       },
       /*keeps_replaced=*/true);
 }

@@ -277,6 +277,10 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
     return make_failover_error(local.id);
   if (facts.state.paired_term() != 0 && (!local.standby_lease_expiry || !check_movable(facts)))
     return make_failover_error(local.id);
+  if (!is_replica && local.entry && local.entry->job().adopts_copy() &&
+      facts.get_incarnation() < local.entry->incarnation() && check_online(facts)) {
+    return make_failover_error(local.id);
+  }
   // A client ignores a redirect that is not newer than its entry, which can change during the move.
   if (copy.is_handed_off() && local.entry && local.entry->job().id() == facts.state.job_id()) {
     pb::Redirect redirect = facts.state.handed_off_to();

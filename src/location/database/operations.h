@@ -52,6 +52,8 @@ void assign_standby(Database& database, pb::VolumeEntry& entry, const std::strin
 // The same, and the last standby that was in sync keeps its copy.
 void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
                      const std::string& server);
+// Ends the term of a standby whose store has been retired.
+void evict_retired_standby(const Transaction& transaction, pb::VolumeEntry entry);
 // Replaces the out-of-sync standby of a volume that has moved into that standby's zone.
 void separate_standby_zone(const Transaction& transaction, uint64_t volume_id);
 // Whether the primary may have served alone since an eviction that a rollback has lost.

@@ -19,7 +19,7 @@ std::string serialize_without_usage(pb::ServerEntry server) {
 void erase_server(Database& database, const std::string& name, bool records_removal) {
   database.servers.erase(name);
   erase_elements(*database.counters.mutable_failovers(),
- [&](const pb::FailoverRecord& record) { return record.server() == name; });
+                 [&](const pb::FailoverRecord& record) { return record.server() == name; });
   if (records_removal && !find_element(database.counters.removed_servers(), name))
     database.counters.add_removed_servers(name);
   database.counters.set_servers_generation(database.allocate_generation());
@@ -202,10 +202,8 @@ Reply<pb::RetireStore> execute(const Transaction& transaction,
   for (const auto& [generation, id] :
        auto(database.volumes.get_feed(request.server()).ids_by_generation)) {
     const pb::VolumeEntry* entry = database.volumes.find_by_id(id);
-    if (!entry || entry->standby().store_id() != request.store_id()) continue;
-    pb::VolumeEntry evicted = *entry;
-    end_standby_term(evicted, database.allocate_generation());
-    store_volume(database, std::move(evicted));
+    if (entry && entry->standby().store_id() == request.store_id())
+      evict_retired_standby(transaction, *entry);
   }
   for (const auto& [job_id, entry] : std::map(database.volumes.get_entries_by_job_id())) {
     const pb::Job& job = entry->job();

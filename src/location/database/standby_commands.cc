@@ -42,6 +42,13 @@ void update_home_server(const Transaction& transaction, pb::VolumeEntry& promote
   }
 }
 
+// Whether a vouch can have lost the end of the term, after which either copy served alone. If that
+// one is retired, the other needs a new incarnation: it reuses versions that clients have cached.
+bool may_be_superseded(const Transaction& transaction, const pb::VolumeEntry& entry) {
+  return transaction.has_planner() && entry.standby().is_in_sync() &&
+         entry.standby_term() < transaction.database.counters.vouch_generation();
+}
+
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
@@ -55,6 +62,10 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
     const Result<std::string> server = choose_standby_server(transaction, entry, requirements);
     if (!server || is_unresponsive(transaction, *server)) return;
     replace_standby(transaction, entry, *server);
+  }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && may_be_superseded(transaction, entry) &&
+      has_lost_store(database, entry)) {
+    entry.set_incarnation(entry.incarnation() + 1);
   }
   apply_proposal(entry, proposal, database.allocate_generation());
   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
@@ -116,6 +127,25 @@ void separate_standby_zone(const Transaction& transaction, uint64_t volume_id) {
   pb::VolumeEntry entry = *stored;
   replace_standby(transaction, entry, *server);
   store_volume(transaction.database, std::move(entry));
+}
+
+void evict_retired_standby(const Transaction& transaction, pb::VolumeEntry entry) {
+  Database& database = transaction.database;
+  const uint64_t id = entry.id();
+  const bool needs_incarnation =
+      may_be_superseded(transaction, entry) && !has_lost_store(database, entry) &&
+      entry.job().kind() != pb::JOB_KIND_REMOVE && !entry.job().creates_volume();
+  end_standby_term(entry, database.allocate_generation());
+  if (needs_incarnation) {
+    if (entry.has_job()) {
+      fail_job(database, std::move(entry),
+               make_error(ErrorCode::kUnavailable, "the standby's store was retired"));
+      entry = *database.volumes.find_by_id(id);
+    }
+    entry.set_incarnation(entry.incarnation() + 1);
+    attach_job(transaction, entry, pb::JOB_KIND_RESTORE).set_adopts_copy(true);
+  }
+  store_volume(database, std::move(entry));
 }
 
 bool has_unconfirmed_primary(const Database& database, const pb::VolumeEntry& entry) {
