@@ -17,6 +17,7 @@ import pytest
 from support import cell as cell_module
 from support.cell import BIN_DIRECTORY, wait_until
 from support.load_process import write_workload
+from support.mount import try_lock
 from support.volumes import get_tree, write_continuously
 
 PREVIOUS_BIN_DIRECTORY = Path(os.environ.get("CELLFS_PREVIOUS_BIN_DIRECTORY", BIN_DIRECTORY))
@@ -51,10 +52,13 @@ def bin_directory(tmp_path, monkeypatch):
     shutil.rmtree(directory)
 
 
-def test_upgrade_loses_nothing(bin_directory, start_cell, start_mount, start_load, tmp_path):
+@pytest.mark.parametrize("default_standby", ["off", "on"])
+def test_upgrade_loses_nothing(bin_directory, start_cell, start_mount, start_load, tmp_path,
+                               default_standby):
     cell = start_cell(file_servers=3)
+    cell.run("volume", "default-standby", default_standby)
     volume = cell.create_volume("--server", "file-1")
-    mount = start_mount(cell, volume)
+    mount, other_mount = start_mount(cell, volume), start_mount(cell, volume)
     load = start_load("run", write_workload(tmp_path, duration_s=20, write_rate=50), tmp_path,
                       "--config", cell.config_path, "--run-name", "upgrade",
                       "--token-key-file", cell.directory / "secrets/token-signing.key",
@@ -64,6 +68,7 @@ def test_upgrade_loses_nothing(bin_directory, start_cell, start_mount, start_loa
     nodes = sorted(cell.get_nodes(), reverse=True)  # Location servers first.
     with (write_continuously(cell, f"{volume}:/load") as written_files,
           open(mount.path / "log", "wb", buffering=0) as log_file):
+        assert try_lock(log_file)
         install_programs(BIN_DIRECTORY, bin_directory)
         for node in nodes:
             assert is_program_replaced(cell.get_pid(node))
@@ -71,6 +76,8 @@ def test_upgrade_loses_nothing(bin_directory, start_cell, start_mount, start_loa
             assert not is_program_replaced(cell.get_pid(node))
             log_file.write(node.encode())
             os.fsync(log_file)
+            with open(other_mount.path / "log", "rb") as other_file:
+                assert not try_lock(other_file)
 
     assert is_program_replaced(mount.process.pid)
     assert cell.read_file(f"{volume}:/log") == "".join(nodes).encode()
