@@ -29,9 +29,24 @@ class AddPartition : public PartitionCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::AddPartition>(server_, request_));
+    co_await wait_for_registration(tool, reply.store_id());
     print_result({{"server", server_}, {"store", format_store_id(reply.store_id())}},
                  context.options.prints_json);
     co_return {};
+  }
+
+  // So that the next command can name the partition. It serves without a location majority too.
+  Task<> wait_for_registration(Tool& tool, uint64_t store_id) const {
+    const TimePoint deadline = tool.get_deadline(kListingTimeout);
+    while (const auto reply = co_await tool.get_location().list_servers(
+               client::Consistency::kLinearizable, deadline)) {
+      const auto* server = find_element(reply->servers(), server_, &pb::ServerEntry::name);
+      if (server == nullptr || Clock::now() >= deadline ||
+          find_element(server->stores(), store_id, &pb::StoreEntry::store_id) != nullptr) {
+        break;
+      }
+      co_await tool.get_loop().sleep_for(20ms);
+    }
   }
 
   pb::AddPartition::Request request_;

@@ -461,7 +461,13 @@ void PartitionSet::collect_status(const Context& context, pb::ServerStatus& stat
       continue;
     }
     if (partition && (*partition)->is_retired()) continue;
+    const int previous_problem_count = status.problems_size();
     if (partition) (*partition)->get_storage().collect_status(status);
+    if (partition && status.problems_size() == previous_problem_count &&
+        (*partition)->is_nearly_full()) {
+      add_problem(status, fmt::format("partition {} is nearly full", directory.string()),
+                  "Run `cellfs balance`, or move volumes with `cellfs volume move`.");
+    }
     if (const std::string problem = describe_problem(partition); !problem.empty()) {
       add_problem(status, problem,
                   "Repair the disk and restart the server, or run `cellfs partition retire` and "

@@ -188,6 +188,27 @@ Result<> read_concurrently(size_t count, const std::function<Result<>(size_t)>& 
   return {};
 }
 
+Result<> visit_in_parallel(size_t item_count,
+                           const std::function<Result<>(size_t, size_t)>& visit) {
+  constexpr size_t kMaxPartCount = 4;
+  constexpr size_t kMinPartItemCount = 256;  // Starting a thread costs as much as ten.
+  const size_t part_count = std::min(kMaxPartCount, item_count / kMinPartItemCount);
+  if (part_count < 2 || !can_wait_for_disk() || current_thread->progress_time != nullptr)
+    return visit(0, item_count);
+  std::vector<Result<>> results(part_count);
+  const auto visit_part = [&, queue = current_thread->queue,
+                           account = current_thread->account](size_t index) {
+    set_background_account(queue, account);
+    results[index] = visit(item_count * index / part_count, item_count * (index + 1) / part_count);
+  };
+  std::vector<std::jthread> threads;
+  for (size_t index = 1; index < part_count; ++index) threads.emplace_back(visit_part, index);
+  visit_part(0);
+  threads.clear();
+  for (const Result<>& result : results) TRY(result);
+  return {};
+}
+
 NoWaitScope::NoWaitScope() { ++no_wait_depth; }
 
 NoWaitScope::~NoWaitScope() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "base/file.h"
 #include "store/disk_queue.h"
@@ -42,6 +43,11 @@ void record_background_write(int64_t byte_count);
 // Calls `read` with each index below `count`, and returns the first error. An urgent thread uses
 // several threads, whose reads are charged to it, because one would wait for each read in turn.
 Result<> read_concurrently(size_t count, const std::function<Result<>(size_t)>& read);
+
+// Calls visit(begin, end) for parts of [0, item_count), whose items each take a lookup in the
+// tables, and returns the first error. A transfer's thread uses several threads with its account,
+// since one would wait for each read in turn.
+Result<> visit_in_parallel(size_t item_count, const std::function<Result<>(size_t, size_t)>& visit);
 
 // Postpones those waits while the thread holds a lock that users may need.
 class NoWaitScope {

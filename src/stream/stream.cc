@@ -97,7 +97,8 @@ void Encoder::add_trailer() {
   add_record(record);
 }
 
-Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder) {
+Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder,
+                                const std::function<bool()>& should_stop) {
   encoder.reserve_bytes(2 * kMiB);  // Growing would copy the chunk once more.
   while (encoder.get_buffered_size() < kMiB) {
     TRY_ASSIGN(const auto record, source.read_record());
@@ -106,6 +107,7 @@ Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder) {
       return Chunk{encoder.take_bytes(), true};
     }
     encoder.add_record(*record);
+    if (should_stop && should_stop()) break;
   }
   return Chunk{encoder.take_bytes(), false};
 }

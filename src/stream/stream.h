@@ -47,8 +47,10 @@ struct Chunk {
   bool is_last = false;
 };
 
-// Encodes records of `source` until the chunk has at least 1 MiB or the stream has ended.
-Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder);
+// Encodes records of `source` until the chunk has at least 1 MiB or the stream has ended, or until
+// it has a record and `should_stop` returns true.
+Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder,
+                                const std::function<bool()>& should_stop = {});
 
 [[nodiscard]] Result<> encode_stream(RecordSource& source,
                                      const std::function<Result<>(std::string_view)>& on_chunk);

@@ -8,6 +8,8 @@ namespace cellfs::volume {
 namespace {
 
 constexpr Duration kMaxEstimatedSnapshotAge = 5s;
+constexpr uint32_t kMinListedTreeHeight = 2;  // From a few thousand entries.
+constexpr size_t kListedEntryCount = 1024;
 
 // Between two consecutive boundaries, each list has one extent or none.
 std::vector<uint32_t> get_boundaries(const Extents& base, const Extents& target) {
@@ -50,16 +52,36 @@ DifferenceSource::DifferenceSource(const Volume& volume, SnapshotId base,
 
 Result<std::optional<pb::StreamRecord>> DifferenceSource::read_record() {
   std::deque<pb::StreamRecord>& records = encoder_.get_records();
-  while (records.empty() && !is_complete_) {
-    TRY_ASSIGN(const std::optional<NodeDifference> difference, differences_.read_next());
-    is_complete_ = !difference;
-    if (is_complete_) encoder_.finish_inode();
-    if (difference) TRY(encoder_.add_node(*difference));
-  }
+  while (records.empty() && !is_complete_)
+    TRY(listed_directory_ ? encode_next_entries() : encode_next_node());
   if (records.empty()) return std::nullopt;
   pb::StreamRecord record = std::move(records.front());
   records.pop_front();
   return record;
+}
+
+Result<> DifferenceSource::encode_next_node() {
+  TRY_ASSIGN(const std::optional<NodeDifference> difference, differences_.read_next());
+  is_complete_ = !difference;
+  if (is_complete_) encoder_.finish_inode();
+  if (is_complete_ || difference->key.inode == listed_inode_) return {};
+  const auto& [key, base, target] = *difference;
+  if (key == NodeKey::for_inode(key.inode) && !base && is_directory(*target) &&
+      target->tree_height() >= kMinListedTreeHeight) {
+    listed_inode_ = key.inode;
+    listed_directory_ = target;
+    listed_name_.clear();
+  }
+  return encoder_.add_node(*difference);
+}
+
+Result<> DifferenceSource::encode_next_entries() {
+  TRY_ASSIGN(std::vector<Entry> entries,
+             differences_.list_entries(listed_directory_, listed_name_, kListedEntryCount));
+  if (entries.size() < kListedEntryCount) listed_directory_.reset();
+  if (!entries.empty()) listed_name_ = entries.back().name;
+  for (Entry& entry : entries) encoder_.add_entry(entry, /*is_removed=*/false);
+  return {};
 }
 
 Result<> DifferenceEncoder::add_node(const NodeDifference& difference) {
@@ -101,14 +123,15 @@ void DifferenceEncoder::add_inode(const NodeDifference& difference) {
   }
 }
 
+void DifferenceEncoder::add_entry(Entry& entry, bool is_removed) {
+  pb::StreamEntry& record = *records_.emplace_back().mutable_entry();
+  record.set_name(std::move(entry.name));
+  if (is_removed) return;
+  record.set_inode(std::to_underlying(entry.inode));
+  record.set_type(entry.type);
+}
+
 void DifferenceEncoder::finish_inode() {
-  const auto add_entry = [this](Entry& entry, bool is_removed) {
-    pb::StreamEntry& record = *records_.emplace_back().mutable_entry();
-    record.set_name(std::move(entry.name));
-    if (is_removed) return;
-    record.set_inode(std::to_underlying(entry.inode));
-    record.set_type(entry.type);
-  };
   std::ranges::sort(base_entries_, {}, &Entry::name);
   std::ranges::sort(target_entries_, {}, &Entry::name);
   auto base = base_entries_.begin();

@@ -20,6 +20,8 @@ class DifferenceEncoder {
 
   // In ascending order of the keys.
   Result<> add_node(const NodeDifference& difference);
+  // Of the current inode, in name order. The caller then omits the nodes that hold them.
+  void add_entry(Entry& entry, bool is_removed);
   // Call it after the last node.
   void finish_inode();
   // The output. The caller removes what it has used.
@@ -45,7 +47,7 @@ class DifferenceEncoder {
 };
 
 // The change stream between two snapshots. It holds one page of data, or the changed entries of one
-// directory. Not thread-safe.
+// directory that the base has too. Not thread-safe.
 class DifferenceSource : public stream::RecordSource {
  public:
   DifferenceSource(const Volume& volume, SnapshotId base, NodeDifferences differences);
@@ -54,8 +56,15 @@ class DifferenceSource : public stream::RecordSource {
   Result<std::optional<pb::StreamRecord>> read_record() override;
 
  private:
+  Result<> encode_next_node();
+  Result<> encode_next_entries();
+
   NodeDifferences differences_;
   DifferenceEncoder encoder_;
+  // A large new directory is read in name order, because its nodes are in another.
+  InodeId listed_inode_{};
+  InodePtr listed_directory_;  // Until its last entry.
+  std::string listed_name_;
   bool is_complete_ = false;
 };
 

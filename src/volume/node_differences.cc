@@ -4,10 +4,15 @@
 
 #include "store/background_work.h"
 #include "volume/check/survey.h"
+#include "volume/entry_tree.h"
 #include "volume/file_data.h"
+#include "volume/version_cursor.h"
 
 namespace cellfs::volume {
 namespace {
+
+constexpr size_t kScanPageKeyCount = 512;
+constexpr size_t kMaxLoadedChangeCount = 2048;
 
 // Like execute_reads, but kIo means lasting damage.
 Result<> execute_reads_with_retries(store::BlobReader& reader, const BlobReads& reads) {
@@ -43,7 +48,8 @@ NodeDifferences::NodeDifferences(const Volume& volume, SnapshotPin base, Snapsho
       node_cursor_(
           volume.get_state().get_store().get_index(),
           {make_node_key(volume.get_state().get_id(), {NodeKey::for_inode(first_inode), 0}),
-           make_volume_range(volume.get_state().get_id(), VolumeTable::kNodes).end}) {}
+           make_volume_range(volume.get_state().get_id(), VolumeTable::kNodes).end},
+          kScanPageKeyCount) {}
 
 Result<std::optional<NodeDifference>> NodeDifferences::read_next() {
   if (next_differences_.empty()) TRY(read_ahead());
@@ -99,19 +105,41 @@ Result<std::optional<NodeDifference>> NodeDifferences::read_next_node() {
 
 Result<std::optional<NodeDifference>> NodeDifferences::read_next_change() {
   if (!changed_keys_) TRY(load_changed_keys());
-  while (!changed_keys_->empty()) {
-    const NodeKey key = changed_keys_->back();
-    changed_keys_->pop_back();
-    TRY_ASSIGN(NodePtr base, load_node(base_, key));
-    TRY_ASSIGN(NodePtr target, load_node(target_, key));
-    if (base || target) return NodeDifference{key, std::move(base), std::move(target)};
+  while (loaded_changes_.empty()) {
+    if (changed_keys_->empty()) return std::nullopt;
+    std::vector<NodeDifference> changes;
+    for (; !changed_keys_->empty() && changes.size() < load_count_; changed_keys_->pop_back())
+      changes.push_back({.key = changed_keys_->back()});
+    load_count_ = std::min(2 * load_count_, kMaxLoadedChangeCount);
+    TRY(store::visit_in_parallel(changes.size(), [&](size_t begin, size_t end) {
+      return load_changes(std::span(changes).subspan(begin, end - begin));
+    }));
+    std::erase_if(changes, [](const auto& change) { return !change.base && !change.target; });
+    loaded_changes_.assign(changes.rbegin(), changes.rend());
   }
-  return std::nullopt;
+  NodeDifference change = std::move(loaded_changes_.back());
+  loaded_changes_.pop_back();
+  return change;
 }
 
-Result<NodePtr> NodeDifferences::load_node(const SnapshotPin& snapshot, NodeKey key) const {
-  if (!snapshot || omitted_inodes_.contains({snapshot->id(), key.inode})) return nullptr;
-  return View(volume_.get_state(), SnapshotId{snapshot->id()}).get_node(key);
+// Sets the nodes of `changes`, whose keys ascend.
+Result<> NodeDifferences::load_changes(std::span<NodeDifference> changes) const {
+  const auto [older, newer] = std::minmax({(base_ ? base_ : target_)->id(), target_->id()});
+  VersionCursor cursor(volume_.get_state());
+  for (NodeDifference& change : changes) {
+    TRY_ASSIGN(const auto versions, cursor.read_versions(change.key, older, newer));
+    for (const NodeVersion& version : versions) {
+      if (is_visible(version, base_)) change.base = version.node;
+      if (is_visible(version, target_)) change.target = version.node;
+    }
+  }
+  return {};
+}
+
+bool NodeDifferences::is_visible(const NodeVersion& version, const SnapshotPin& snapshot) const {
+  return snapshot && version.node->birth_epoch() <= snapshot->id() &&
+         snapshot->id() < version.key.death_epoch &&
+         !omitted_inodes_.contains({snapshot->id(), version.key.node.inode});
 }
 
 Result<std::vector<NodeKey>> NodeDifferences::compare_all_nodes() {
@@ -133,12 +161,7 @@ Result<std::vector<NodeKey>> NodeDifferences::compare_all_nodes() {
     if (entry == nullptr) return keys;
     const VersionKey key = parse_node_key(entry->key);
     TRY_ASSIGN(const NodePtr node, parse_node(entry->value));
-    const auto is_visible = [&](const SnapshotPin& snapshot) {
-      return snapshot && node->birth_epoch() <= snapshot->id() &&
-             snapshot->id() < key.death_epoch &&
-             !omitted_inodes_.contains({snapshot->id(), key.node.inode});
-    };
-    if (is_visible(base_) != is_visible(target_))
+    if (is_visible({key, node}, base_) != is_visible({key, node}, target_))
       keys.insert(keys.end(), {NodeKey::for_inode(key.node.inode), key.node});
     store::yield_to_users();
   }
@@ -163,6 +186,13 @@ Result<> NodeDifferences::load_changed_keys() {
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   changed_keys_ = std::move(keys);
   return {};
+}
+
+Result<std::vector<Entry>> NodeDifferences::list_entries(const InodePtr& directory,
+                                                         std::string_view after_name,
+                                                         size_t max_count) const {
+  View view(volume_.get_state(), SnapshotId{target_->id()});
+  return volume::list_entries(view, directory, after_name, max_count);
 }
 
 Result<> NodeDifferences::read_extents(NodeKey page, Extents extents, store::CachePolicy policy,

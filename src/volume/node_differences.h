@@ -34,6 +34,10 @@ class NodeDifferences {
   Result<> read_extents(NodeKey page, Extents extents, store::CachePolicy policy,
                         std::string& data) const;
 
+  // Blocks. The entries of a directory of the target, in name order.
+  Result<std::vector<Entry>> list_entries(const InodePtr& directory, std::string_view after_name,
+                                          size_t max_count) const;
+
   const pb::Snapshot& get_target() const { return *target_; }
 
  private:
@@ -43,8 +47,9 @@ class NodeDifferences {
   Result<std::optional<NodeDifference>> read_next_node();
   Result<std::optional<NodeDifference>> read_next_change();
   Result<> load_changed_keys();
+  Result<> load_changes(std::span<NodeDifference> changes) const;
   Result<std::vector<NodeKey>> compare_all_nodes();
-  Result<NodePtr> load_node(const SnapshotPin& snapshot, NodeKey key) const;
+  bool is_visible(const NodeVersion& version, const SnapshotPin& snapshot) const;
 
   Volume volume_;
   SnapshotPin base_;
@@ -52,6 +57,8 @@ class NodeDifferences {
   InodeId first_inode_;
   store::Cursor node_cursor_;
   std::optional<std::vector<NodeKey>> changed_keys_;  // Descending.
+  std::vector<NodeDifference> loaded_changes_;        // Descending. They precede changed_keys_.
+  size_t load_count_ = 16;  // It doubles, because some callers need only the first nodes.
   bool is_salvage_ = false;
   std::set<std::pair<Epoch, InodeId>> omitted_inodes_;  // With the ID of their snapshot.
   std::optional<store::CachePolicy> prefetch_policy_;

@@ -1,6 +1,9 @@
 #include "volume/receiver.h"
 
+#include "store/background_work.h"
 #include "volume/deferred_erasure.h"
+#include "volume/entry_tree.h"
+#include "volume/extent.h"
 #include "volume/mutation_group.h"
 #include "volume/size_estimate.h"
 #include "volume/staging.h"
@@ -13,6 +16,20 @@ constexpr size_t kMaxBatchRecordCount = 512;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
 constexpr size_t kMaxOutstandingBatchCount = 6;
 constexpr size_t kMinBulkDataBytes = 128 * kKiB;
+constexpr size_t kMaxPendingChangeCount = 2048;
+
+// The nodes as the next transaction will see them. Readers see the base snapshot meanwhile.
+class LatestNodes final : public NodeSource {
+ public:
+  explicit LatestNodes(VolumeState& state) : state_(state) {}
+
+  Result<NodePtr> get_node(NodeKey key) override {
+    return state_.get_latest_node(key, ReadMode::kBlocking);
+  }
+
+ private:
+  VolumeState& state_;
+};
 
 // Fences earlier receivers and undoes what they staged. Returns the guard for later commits.
 Result<TransactionHook> take_over_staging(const Volume& volume, const TransactionHook& guard) {
@@ -54,6 +71,7 @@ class Receiver::Implementation {
       TRY(add_record(*std::move(record)));
     }
     reversal_base_ = base;
+    TRY(add_pending_changes());
     TRY(submit_batch({}));
     return commits_.wait_for_all();
   }
@@ -68,21 +86,22 @@ class Receiver::Implementation {
       TRY_ASSIGN(guard_, take_over_staging(*volume_, guard_));
       has_header_ = true;
       has_base_ = record.header().base_snapshot_id() != 0;
+      first_new_inode_ = InodeId{volume_->get_info().usage.next_inode};
       if (!reservation_) TRY(reserve_growth(record.header()));
     }
-    if (has_base_) TRY(erase_dropped_pages(record));
     if (record.has_inode()) inode_ = InodeId{record.inode().attributes().inode()};
-    batch_data_bytes_ += record.range().data().size();
-    batch_bytes_ += record.ByteSizeLong();
-    batch_.push_back({inode_, std::move(record)});
-    if (batch_.size() == kMaxBatchRecordCount || batch_bytes_ >= kMaxBatchBytes)
-      TRY(submit_batch({}));
+    if (!has_base_) return add_to_batch({inode_, std::move(record)});
+    pending_bytes_ += record.ByteSizeLong();
+    pending_changes_.push_back({inode_, std::move(record)});
+    if (pending_changes_.size() == kMaxPendingChangeCount || pending_bytes_ >= kMaxBatchBytes)
+      TRY(add_pending_changes());
     return commits_.get_status();
   }
 
   Result<> seal(const TransactionHook& hook) {
     if (!has_header_ || reversal_base_)
       return make_error(ErrorCode::kInvalidArgument, "the stream has no header");
+    TRY(add_pending_changes());
     TRY(commits_.wait_for_all());
     TRY(submit_batch([&hook](Transaction& transaction) {
       transaction.get_change_set().edit_metadata().mutable_staging()->set_is_sealed(true);
@@ -100,6 +119,44 @@ class Receiver::Implementation {
   };
 
   store::Store& get_store() const { return volume_->get_state().get_store(); }
+
+  Result<> add_to_batch(Record added) {
+    batch_data_bytes_ += added.record.range().data().size();
+    batch_bytes_ += added.record.ByteSizeLong();
+    batch_.push_back(std::move(added));
+    if (batch_.size() == kMaxBatchRecordCount || batch_bytes_ >= kMaxBatchBytes)
+      TRY(submit_batch({}));
+    return commits_.get_status();
+  }
+
+  // A transaction would read the nodes that they change one at a time.
+  Result<> add_pending_changes() {
+    TRY(store::visit_in_parallel(pending_changes_.size(), [this](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index)
+        std::ignore = prefetch_nodes(pending_changes_[index]);
+      return Result<>{};
+    }));
+    pending_bytes_ = 0;
+    for (Record& change : std::exchange(pending_changes_, {})) {
+      TRY(erase_dropped_pages(change.record));
+      TRY(add_to_batch(std::move(change)));
+    }
+    return {};
+  }
+
+  Result<> prefetch_nodes(const Record& change) const {
+    const pb::StreamRecord& record = change.record;
+    const InodeId id = record.has_removed_inode() ? InodeId{record.removed_inode()} : change.inode;
+    if (id >= first_new_inode_) return {};
+    LatestNodes nodes(volume_->get_state());
+    TRY_ASSIGN(const InodePtr inode, nodes.get_inode(id));
+    if (record.has_entry()) TRY(find_entry(nodes, inode, record.entry().name()));
+    if (record.has_range())
+      TRY(nodes.get_node(NodeKey::for_page(id, record.range().offset() / kPageBytes)));
+    if (record.has_removed_inode())
+      TRY(nodes.get_record(RecordTable::kLocks, record.removed_inode()));
+    return {};
+  }
 
   Result<> continue_reversal(const pb::StreamHeader& header) {
     if (SnapshotId{header.base_snapshot_id()} != *std::exchange(reversal_base_, std::nullopt)) {
@@ -125,9 +182,9 @@ class Receiver::Implementation {
     if (!record.has_inode() && !record.has_removed_inode()) return {};
     const pb::Attributes& attributes = record.inode().attributes();
     const InodeId inode{record.has_inode() ? attributes.inode() : record.removed_inode()};
-    const NodeKey key = NodeKey::for_inode(inode);
+    if (inode >= first_new_inode_) return {};
     TRY_ASSIGN(const NodePtr base,
-               volume_->get_state().get_node(key, kLiveView, ReadMode::kBlocking));
+               LatestNodes(volume_->get_state()).get_node(NodeKey::for_inode(inode)));
     if (!base || !is_large_file(*base) || base->attributes().size() <= attributes.size()) return {};
     TRY(submit_batch({}));
     TRY(commits_.wait_for_all());
@@ -146,9 +203,11 @@ class Receiver::Implementation {
     TRY(get_store().get_disk_space().reserve_space(*reservation_, batch_bytes_));
     TRY(get_store().wait_for_space(store::SpaceUse::kReservedData));
     received_bytes_ += batch_bytes_;
-    const auto stream = std::exchange(batch_data_bytes_, 0) < kMinBulkDataBytes
-                            ? store::Stream::kLog
-                            : store::Stream::kBulk;
+    // Data in the log saves a sync. But the rest of a log segment becomes garbage, so the cleaner
+    // would soon copy all small files of a long stream again.
+    const bool is_bulk = std::exchange(batch_data_bytes_, 0) >= kMinBulkDataBytes ||
+                         batch_.size() == kMaxBatchRecordCount;
+    const auto stream = is_bulk ? store::Stream::kBulk : store::Stream::kLog;
     commits_.submit(
         *volume_,
         [batch = std::exchange(batch_, {}), guard = guard_, hook = std::move(hook), stream,
@@ -170,7 +229,10 @@ class Receiver::Implementation {
   bool has_header_ = false;
   bool has_base_ = false;
   std::optional<SnapshotId> reversal_base_;  // Until the header of the difference arrives.
+  InodeId first_new_inode_{};
   InodeId inode_{};
+  std::vector<Record> pending_changes_;  // Of a difference. They follow batch_.
+  size_t pending_bytes_ = 0;
   std::vector<Record> batch_;
   uint64_t received_bytes_ = 0;
   size_t batch_bytes_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 #include <span>
@@ -32,7 +33,9 @@ class RecordKeySet {
   // Call it for each lookup that reads the tables. Returns a token if the caller should scan the
   // records, until their end or beyond kMaxKeyCount, and then call finish_scan.
   std::optional<uint64_t> start_scan() {
-    if (is_complete_ || lookup_count_++ % kMaxKeyCount != 0) return std::nullopt;
+    if (is_complete_ || lookup_count_++ < next_scan_lookup_count_) return std::nullopt;
+    // A scan also passes the tombstones of all records that were removed lately.
+    next_scan_lookup_count_ += std::clamp(lookup_count_ - 1, kMaxKeyCount, 64 * kMaxKeyCount);
     return discard_count_;
   }
 
@@ -56,6 +59,7 @@ class RecordKeySet {
   bool is_complete_;
   Keys keys_;
   uint64_t lookup_count_ = 0;
+  uint64_t next_scan_lookup_count_ = 0;
   uint64_t discard_count_ = 0;
 };
 

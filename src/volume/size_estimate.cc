@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "store/background_work.h"
 #include "volume/extent.h"
 #include "volume/node_differences.h"
 
@@ -12,6 +13,24 @@ namespace {
 constexpr uint64_t kStoredInodeBytes = 256;
 constexpr uint64_t kTableCopyCount = 2;  // With the mirror.
 constexpr size_t kStepNodeCount = 4096;
+
+// The change's key, the version that it has replaced, and the data that the next version lacks.
+Result<uint64_t> measure_change(const VolumeState& state, std::string_view key) {
+  const VersionKey change = parse_change_key(key);
+  TRY_ASSIGN(const NodePtr replaced, state.load_version(change));
+  const uint64_t table_bytes =
+      kTableCopyCount * (key.size() + (replaced ? replaced->ByteSizeLong() : 0));
+  const Extents extents = get_extents(replaced.get());
+  if (extents.empty()) return table_bytes;
+  TRY_ASSIGN(const auto successors, state.load_versions(change.node, change.death_epoch, 1));
+  const BlobSet blobs = get_blobs(extents);
+  uint64_t dropped_bytes = get_total_length(extents);
+  for (const Extent& kept : get_extents(successors.empty() ? nullptr : successors[0].node.get())) {
+    if (contains_blob(blobs, kept.blob))
+      dropped_bytes -= std::min<uint64_t>(dropped_bytes, kept.length);
+  }
+  return table_bytes + dropped_bytes;
+}
 
 }  // namespace
 
@@ -27,6 +46,11 @@ DifferenceMeter::~DifferenceMeter() = default;
 Result<bool> DifferenceMeter::run_step() {
   if (!differences_) {
     TRY_ASSIGN(NodeDifferences differences, NodeDifferences::open(*volume_, base_, snapshot_, {}));
+    const VolumeUsage usage = volume_->get_info().usage;
+    if (base_ == SnapshotId{} && differences.get_target().volume_version() == usage.version) {
+      byte_count_ = estimate_stored_bytes(usage);
+      return true;
+    }
     differences_ = std::make_unique<NodeDifferences>(std::move(differences));
   }
   for (size_t count = 0; count < kStepNodeCount; ++count) {
@@ -51,24 +75,15 @@ Result<bool> HistoryMeter::run_step() {
   if (changes_.is_empty()) return true;
   const VolumeState& state = volume_->get_state();
   TRY_ASSIGN(const auto entries, state.get_store().get_index().scan(changes_, kStepNodeCount));
-  for (const store::KeyValue& entry : entries) {
-    const VersionKey change = parse_change_key(entry.key);
-    TRY_ASSIGN(const NodePtr replaced, state.load_version(change));
-    byte_count_ += kTableCopyCount * entry.key.size();
-    if (!replaced) continue;
-    byte_count_ += kTableCopyCount * replaced->ByteSizeLong();
-    const Extents extents = get_extents(replaced.get());
-    if (extents.empty()) continue;
-    TRY_ASSIGN(const auto successors, state.load_versions(change.node, change.death_epoch, 1));
-    const BlobSet blobs = get_blobs(extents);
-    uint64_t dropped_bytes = get_total_length(extents);
-    for (const Extent& kept :
-         get_extents(successors.empty() ? nullptr : successors[0].node.get())) {
-      if (contains_blob(blobs, kept.blob))
-        dropped_bytes -= std::min<uint64_t>(dropped_bytes, kept.length);
+  std::atomic<uint64_t> byte_count = 0;
+  TRY(store::visit_in_parallel(entries.size(), [&](size_t begin, size_t end) -> Result<> {
+    for (size_t index = begin; index < end; ++index) {
+      TRY_ASSIGN(const uint64_t change_bytes, measure_change(state, entries[index].key));
+      byte_count += change_bytes;
     }
-    byte_count_ += dropped_bytes;
-  }
+    return {};
+  }));
+  byte_count_ += byte_count;
   return changes_.is_empty();
 }
 

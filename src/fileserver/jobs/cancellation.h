@@ -62,13 +62,16 @@ Task<Result<T>> run_cancellable(Context& context, const LocalVolume& local, uint
 
 // Fails only with kCancelled, since the jobs that hold the permits have their own timeouts.
 inline Task<Result<ScopeGuard>> acquire_job_permit(Context& context, const LocalVolume& local,
-                                                   uint64_t job_id, TaskSemaphore& permits) {
+                                                   uint64_t job_id,
+                                                   TaskSemaphore SourcePermits::* kind) {
   const auto acquire_permit = [](TaskSemaphore& semaphore, EventLoop& loop,
-                                 const StoredCopy& copy) static -> Task<Result<ScopeGuard>> {
-    co_return co_await acquire_transfer_permit(loop, semaphore, {&copy});
+                                 const LocalVolume& volume) static -> Task<Result<ScopeGuard>> {
+    co_return co_await acquire_transfer_permit(loop, semaphore,
+                                               {&volume.read_write, &volume.incoming});
   };
-  return run_cancellable(context, local, job_id,
-                         acquire_permit(permits, context.loop, local.read_write), Duration::max());
+  TaskSemaphore& permits = context.source_permits[local.read_write.partition].*kind;
+  return run_cancellable(context, local, job_id, acquire_permit(permits, context.loop, local),
+                         Duration::max());
 }
 
 }  // namespace cellfs::fileserver

@@ -88,7 +88,7 @@ class MoveSender {
     const TimePoint queueing_time = Clock::now();
     CO_TRY_ASSIGN(
         ScopeGuard permit,
-        co_await acquire_job_permit(context_, local_, entry_.job().id(), context_.move_permits));
+        co_await acquire_job_permit(context_, local_, entry_.job().id(), &SourcePermits::moves));
     reply_time_ += Clock::now() - queueing_time;
     sent_snapshot_ = {};  // The target skips what it has.
     CO_TRY(co_await send_until_converged());

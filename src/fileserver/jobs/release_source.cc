@@ -113,7 +113,7 @@ Task<StepResult> release_volume(Context& context, LocalVolume& local,
   const StoredCopy copy = local.read_write;
   CO_TRY_ASSIGN(
       const ScopeGuard permit,
-      co_await acquire_job_permit(context, local, entry.job().id(), context.release_permits));
+      co_await acquire_job_permit(context, local, entry.job().id(), &SourcePermits::releases));
   const Result<SnapshotId> snapshot = co_await take_snapshot(context, copy, entry);
   if (!snapshot) {
     if (is_transient(snapshot.error())) co_return std::unexpected(snapshot.error());

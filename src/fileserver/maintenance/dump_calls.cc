@@ -8,6 +8,8 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr size_t kMaxDumpCount = 256;  // Each buffers one chunk.
+// Scattered changes take long to read and to store, which overlaps only between chunks.
+constexpr Duration kMaxPulledChunkDuration = 20ms;
 
 struct Dump {
   LocalVolume* local = nullptr;
@@ -89,7 +91,10 @@ void prefetch_chunk(Context& context, const std::shared_ptr<Dump>& dump) {
   if (choose_transfer_kind(*dump->local, dump->receiver) == WorkKind::kFill) kind = WorkKind::kFill;
   dump->next_chunk = {};
   const auto encode_chunk = [&state = *dump] {
-    return stream::encode_next_chunk(*state.source, state.encoder);
+    const TimePoint deadline =
+        state.receiver.empty() ? TimePoint::max() : Clock::now() + kMaxPulledChunkDuration;
+    return stream::encode_next_chunk(*state.source, state.encoder,
+                                     [deadline] { return Clock::now() >= deadline; });
   };
   spawn_task(context.workers.run_work(*dump->copy.partition, kind, encode_chunk),
              [dump, done = dump->next_chunk](auto chunk) { done.set_value(std::move(chunk)); });

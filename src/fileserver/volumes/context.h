@@ -82,6 +82,12 @@ struct AwaitedReads {
   TimePoint progress_time;
 };
 
+// Each partition has its own, so that the transfers from a slow disk delay none from another.
+struct SourcePermits {
+  TaskSemaphore releases{16};
+  TaskSemaphore moves{8};
+};
+
 // Everything that job steps and maintenance calls can reach, on the manager's loop. Only they take
 // claims, and nothing here leads to the location database, so no claim holder can wait for it.
 struct Context {
@@ -95,8 +101,7 @@ struct Context {
   FileService& files;
   StandbyControl* standbys = nullptr;  // Set before the loop runs any task.
   // These bound the transfers in progress, and so their buffers.
-  TaskSemaphore release_permits{16};
-  TaskSemaphore move_permits{8};
+  std::map<const ServedPartition*, SourcePermits> source_permits = {};
   TaskSemaphore catch_up_permits{16};
   TaskSemaphore stalled_catch_up_permits{16};  // For those that only a stalled disk can serve.
   std::map<const ServedPartition*, AwaitedReads> awaited_reads = {};
