@@ -161,3 +161,34 @@ def test_new_volume_waits_for_a_stalled_partition_if_the_other_is_full(disk, tmp
         finally:
             disk.write_settings()
         cell.write_file(f"{creation.result()}:/file", random.randbytes(4 * MIB))
+
+
+def test_moves_from_one_partition_delay_none_from_another(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    names = [f"held.{index}" for index in range(8)]  # As many as run at once.
+    cell.run("volume", "create", "other", *names, "--server", "file-1")
+    (tmp_path / "added").mkdir()
+    cell.run("partition", "add", "file-1", tmp_path / "added")
+    cell.run("volume", "move", "other", "file-1", "--partition", tmp_path / "added")
+    cell.pause_node("file-2")
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            stack.enter_context(cell.start_command("volume", "move", name, "file-2"))
+        stack.callback(cell.resume_node, "file-2")
+        wait_until(lambda: [job["step"] for job in cell.run_json("job", "list")]
+                   == ["measuring"] * len(names))
+        cell.run("volume", "move", "other", "file-0")
+        assert len(cell.run_json("job", "list")) == len(names)
+
+
+def test_status_names_a_nearly_full_partition(server):
+    def list_problems():
+        return [problem["description"]
+                for problem in server.cell.run_json("status", status=None)["problems"]]
+
+    assert not any(str(server.disk.path) in problem for problem in list_problems())
+    (row,) = [row for row in server.cell.run_json("partition", "list", FAULTY_SERVER)
+              if row["directory"] == str(server.disk.path)]
+    (server.disk.path / "filler").write_bytes(
+        bytes(row["capacity_bytes"] - row["used_bytes"] - 4 * MIB))
+    wait_until(lambda: f"partition {server.disk.path} is nearly full" in list_problems())

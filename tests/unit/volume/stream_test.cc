@@ -1,4 +1,5 @@
 #include "unit/volume/volume_fixture.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::volume {
 namespace {
@@ -33,6 +34,38 @@ TEST_F(StreamTest, DifferenceHasOnlyWhatChanged) {
   ASSERT_EQ(records.size(), 3);
   EXPECT_EQ(records[2].range().offset(), kMiB + 5);
   EXPECT_EQ(records[2].range().data(), "changed");
+}
+
+TEST_F(StreamTest, LargeNewDirectoryIsSentInNameOrderAsOfItsSnapshot) {
+  const InodeId directory = create_directory("large");
+  const auto add_files = [&](int first_index, int count) {
+    mutate([&](Transaction& transaction) -> Result<> {
+      for (int index = first_index; index < first_index + count; ++index) {
+        TRY(transaction.create_inode(directory, fmt::format("{:x<200}", index * 7919 % 10007), {}));
+      }
+      return {};
+    });
+  };
+  add_files(0, 2048);
+  const SnapshotId snapshot = create_snapshot("next");
+  add_files(2048, 10);
+  ASSERT_OK(stage_records(replica_, read_difference(*volume_, base_, snapshot)));
+  publish_with_label(*replica_, "release");
+  const auto entries = list_whole_directory(replica_->get_reader(ReadMode::kBlocking), directory);
+  EXPECT_EQ(entries.size(), 2048);
+  EXPECT_EQ(entries, list_whole_directory(get_reader(snapshot), directory));
+}
+
+TEST_F(StreamTest, HistoryCountsOnlyTheDataThatWasReplaced) {
+  write_file(file_, 64 * kKiB, make_random_data(128 * kKiB));
+  create_file("temporary", make_random_data(300 * kKiB));
+  create_snapshot("second");
+  remove_file("temporary");
+  create_file("new", make_random_data(kMiB));
+  HistoryMeter meter(volume_, base_, create_snapshot("third"));
+  while (!get_value(meter.run_step())) {
+  }
+  EXPECT_NEAR(meter.get_byte_count(), 428 * kKiB, 8 * kKiB);
 }
 
 TEST_F(StreamTest, ListsChangedInodesAcrossDeletedSnapshots) {
