@@ -84,8 +84,10 @@ class Benchmark(BenchCell):
 
     def start_clients(self, mode: str, user: str, *arguments: object) -> subprocess.Popen[str]:
         options = self.options
+        token_file = (self.cell_directory / "admin.token" if user == "operator"
+                      else self.directory / f"{user}.token")
         command = [options.client_program, mode, self.cell_directory,
-                   "--token-file", self.directory / f"{user}.token",
+                   "--token-file", token_file,
                    "--volume-count", options.volume_count, "--data-size", options.data_size,
                    "--data-interval", options.data_interval,
                    "--thread-count", options.thread_count, *arguments]
@@ -203,10 +205,14 @@ class Benchmark(BenchCell):
                          duration_s=self.options.duration_s)
 
     def run_backup(self) -> None:
-        """The snapshots of the previous backup expire."""
         report = self.run_json("backup", "run", "--repository", self.repository)
         print(f"  snapshots {report['clone_s']:.1f} s, with dumps of "
               f"{report['bytes_written'] // MIB} MiB {report['total_s']:.0f} s", flush=True)
+
+    def run_expire(self) -> None:
+        """Deletes the nightly snapshots of all volumes, as a later night does."""
+        if self.start_clients("expire", "operator").wait() != 0:
+            raise RuntimeError("the snapshots did not expire")
         self.wait_for_collection()
 
     def run_check(self) -> None:
@@ -244,7 +250,8 @@ class Benchmark(BenchCell):
 
 
 def main() -> None:
-    phases = ["fill", "backup", "create", "churn", "backup", "check", "restart", "move", "verify"]
+    phases = ["fill", "backup", "create", "churn", "backup", "expire", "check", "restart", "move",
+              "verify"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, metavar="DIRECTORY")
     parser.add_argument("--phases", nargs="+", choices=set(phases), default=phases)

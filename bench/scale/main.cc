@@ -5,7 +5,10 @@
 #include <future>
 
 #include "base/daemon.h"
+#include "base/snapshot_labels.h"
 #include "client/client.h"
+#include "proto/maintenance.pb.h"
+#include "rpc/client/channel.h"
 #include "supervisor/local_cell.h"
 
 namespace cellfs {
@@ -17,6 +20,7 @@ constexpr uint64_t kFilesPerDirectory = 100;
 constexpr uint64_t kDirectoriesPerGroup = 1000;  // Of all volumes, under one name in their roots.
 constexpr uint64_t kLargeVolumeInterval = 10;    // Volume 0 has every tenth directory.
 constexpr uint64_t kChurnInterval = 4;           // Of the files in a directory.
+constexpr uint64_t kCloneBatchSize = 500;
 constexpr Duration kProbeInterval = 20ms;
 constexpr size_t kProbeBytes = 64;
 
@@ -73,7 +77,33 @@ class Clients {
                                    }));
   }
 
+  // What the next night's backup asks of `server`, if it retains one nightly snapshot.
+  void expire_snapshots(const rpc::Credentials& credentials, const Endpoint& server) {
+    rpc::Channel channel(loop_, credentials, server, SessionId{});
+    pb::CloneVolumes::Request request;
+    request.add_labels(fmt::format("{}{}", kNightlyLabelPrefix, get_wall_time_ns()));
+    request.set_pruned_label_prefix(kNightlyLabelPrefix);
+    request.set_retained_label_count(1);
+    for (uint64_t first = 0; first < options_.volume_count; first += kCloneBatchSize) {
+      request.clear_volume_ids();
+      const uint64_t end = std::min(first + kCloneBatchSize, options_.volume_count);
+      for (uint64_t index = first; index < end; ++index) {
+        const View view = run_to_completion(loop_, resolve_volume(index));
+        request.add_volume_ids(std::to_underlying(view.volume));
+      }
+      const auto reply = get_or_exit(run_to_completion(
+          loop_, channel.call_until_admitted<pb::CloneVolumes>(request, Clock::now() + 60s)));
+      // The large volume may have moved to another server.
+      for (int index = first == 0 ? 1 : 0; index < reply.results_size(); ++index)
+        exit_unless(reply.results(index).error().code() == 0, "a new snapshot");
+    }
+  }
+
  private:
+  Task<View> resolve_volume(uint64_t index) {
+    co_return get_or_exit(co_await client_.resolve_volume(fmt::format("scale.{}", index)));
+  }
+
   std::string make_contents(uint64_t directory, uint64_t file) const {
     if (file % options_.data_interval != 0) return {};
     std::string contents = fmt::format("{}/{}:", directory, file);
@@ -117,8 +147,7 @@ class Clients {
       const uint64_t directory = next_directory.fetch_add(options_.directory_stride);
       if (directory >= options_.end_directory) break;
       const uint64_t volume_index = get_volume_index(directory);
-      const View view =
-          get_or_exit(co_await client_.resolve_volume(fmt::format("scale.{}", volume_index)));
+      const View view = co_await resolve_volume(volume_index);
       uint64_t parent = std::to_underlying(kRootInode);
       if (volume_index == 0) {
         parent = co_await open_directory(view, parent,
@@ -204,6 +233,12 @@ Result<> run_clients(const Options& options) {
   TRY_ASSIGN(const auto cell, supervisor::LocalCell::open(options.cell_directory));
   TRY_ASSIGN(const Config config, load_config(cell.get_admin_config_path()));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, options.token_file));
+  if (options.mode == "expire") {
+    const NodeConfig& server = *std::ranges::find(cell.get_nodes(), "file-0", &NodeConfig::name);
+    Clients(options, config, credentials)
+        .expire_snapshots(credentials, {.name = server.name, .address = server.address});
+    return {};
+  }
   const bool is_probe = options.mode == "probe";
   next_directory = options.first_directory;
   std::vector<std::future<void>> threads(is_probe ? 1 : options.thread_count);
@@ -230,7 +265,7 @@ int main(int argc, char** argv) {
   parser.option_defaults()->always_capture_default();
   parser.add_option("MODE", options.mode)
       ->required()
-      ->check(CLI::IsMember({"create", "churn", "verify", "probe"}));
+      ->check(CLI::IsMember({"create", "churn", "verify", "probe", "expire"}));
   parser.add_option("DIRECTORY", options.cell_directory, "Of a local cell")->required();
   parser.add_option("--token-file", options.token_file)->required();
   parser.add_option("--volume-count", options.volume_count)->check(CLI::Range(2, 1'000'000));
