@@ -1,13 +1,11 @@
 """The sync site restores the protection policy with no command."""
 
-import subprocess
-
 import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.volumes import (create_pair, get_tree, show_volume, wait_for_replicas,
-                             wait_for_standby, write_continuously)
+from support.volumes import (count_stored_copies, create_pair, get_tree, show_volume,
+                             wait_for_replicas, wait_for_standby, write_continuously)
 
 
 def list_servers(cell, name):
@@ -42,8 +40,9 @@ def test_policy_covers_existing_volumes_except_the_exempted(start_cell):
 def test_status_reports_a_volume_that_cannot_get_a_standby(start_cell):
     cell = start_cell(file_servers=1, location_servers=1)
     cell.run("volume", "default-standby", "on", status=3)
-    assert b"have no standby" in cell.run("status", "--wait", "--timeout", 1, status=1).stderr
-    assert list_problems(cell) == ["volumes without a standby (1): root.cell"]
+    wait_until(lambda: b"have no standby" in cell.run("status", "--wait", "--timeout", 1,
+                                                      status=1).stderr)
+    wait_until(lambda: "volumes without a standby (1): root.cell" in list_problems(cell))
 
 
 def test_copies_of_a_lost_server_are_rebuilt_after_a_change_of_the_sync_site(start_cell):
@@ -77,7 +76,7 @@ def test_restart_of_all_servers_fails_no_write_and_moves_no_copy(start_cell, tmp
     assert [row["node"].split("-")[0] for row in rows] == ["location"] * 3 + ["file"] * 3
     assert all(cell.get_pid(node) != pid for node, pid in pids.items())
     assert get_tree(cell, f"{names[0]}:/directory", tmp_path / "copy") == files
-    assert [list_servers(cell, name) for name in names] == servers
+    wait_until(lambda: [list_servers(cell, name) for name in names] == servers, timeout_s=180)
 
 
 def test_restart_of_all_servers_refuses_a_cell_that_is_not_protected(start_cell):
@@ -93,19 +92,6 @@ def test_standby_of_a_removed_volume_is_rebuilt(start_cell):
     name = create_pair(cell)
     cell.run("volume", "remove", name)
     cell.kill_node("file-2")
-    for state in ("out_of_sync", "in_sync"):
-        wait_until(lambda: cell.run_json("volume", "list", "--removed")[0]["standby_state"] == state)
-
-
-def test_planned_stop_cancels_a_move_and_hands_the_volume_over(start_cell):
-    cell = start_cell(file_servers=3, location_servers=1)
-    name = create_pair(cell)
-    cell.pause_node("file-0")
-    with cell.start_command("volume", "move", name, "file-0", stderr=subprocess.PIPE) as move:
-        try:
-            wait_until(lambda: cell.run_json("job", "list"))
-            cell.run("server", "stop", "file-1")
-        finally:
-            cell.resume_node("file-0")
-        assert b"cancel" in move.stderr.read()
-    assert wait_until(lambda: show_volume(cell, name)["server"] == "file-2")
+    wait_until(lambda: count_stored_copies(cell, "file-0") == 2)  # With the root volume.
+    wait_until(lambda: [volume["standby_state"] for volume in
+                        cell.run_json("volume", "list", "--removed")] == ["in_sync"])

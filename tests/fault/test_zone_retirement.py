@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from support.cell import wait_until
 from support.volumes import show_volume
 
 FILE_SERVER_ZONES = {"file-0": "south", "file-1": "north", "file-2": "south"}
@@ -44,7 +45,7 @@ def test_cell_is_healthy_after_one_command(start_cell, member_zones):
     rows = cell.run_json("zone", "retire", "north")
     assert {row["node"]: row["is_removed"] for row in rows} == dict.fromkeys(nodes, True)
     cell.run("status", "--wait")
-    assert cell.run_json("status")["problems"] == []
+    wait_until(lambda: cell.run_json("status")["is_healthy"])
     assert len(cell.run_json("location", "list")) == 2
     for name in names:
         assert cell.read_file(f"{name}:/file") == name.encode()

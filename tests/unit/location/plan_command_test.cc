@@ -1,5 +1,5 @@
 // The database's side of the planner's steps and of the protection policy.
-#include "location/planner/assessment.h"
+#include "location/planner/planner.h"
 #include "unit/location/database_fixture.h"
 
 namespace cellfs::location {
@@ -68,6 +68,26 @@ TEST_F(PlanCommandTest, WithoutThePolicyOnlyAPlannedStopMakesAServerTheHome) {
   synchronize_standby(/*store_id=*/3);
   propose_change("PROMOTE");
   EXPECT_EQ(get_entry(1).home_server(), "");
+}
+
+TEST_F(PlanCommandTest, PlannedStopCancelsAMoveAndThenHandsOver) {
+  const CellView cell(
+      {{.name = "a1", .state = ServerState::kStopping, .partitions = {{1, 1000}}},
+       {.name = "b1", .state = ServerState::kStable, .partitions = {{3, 1000}}}},
+      /*enforces_standbys=*/false);
+  const auto run_round = [&] {
+    DeviationIndex index;
+    const Plan plan = plan_steps(database_, cell, index.list_deviations(database_, cell), {}, {});
+    pb::ApplyPlan::Request request;
+    request.mutable_steps()->Assign(plan.steps.begin(), plan.steps.end());
+    get_value(write<pb::ApplyPlan>(request.ShortDebugString()));
+  };
+  get_value(write<pb::StartJob>("volume_id: 1 kind: JOB_KIND_MOVE target_server: 'c1'"));
+  run_round();
+  EXPECT_TRUE(get_entry(1).job().is_cancel_requested());
+  complete_job(1, "error {message: 'cancelled'}");
+  run_round();
+  EXPECT_TRUE(get_entry(1).job().is_handover());
 }
 
 TEST_F(PlanCommandTest, SwitchNeedsTheCurrentNextStandbyAndRetainsTheOldCopy) {
