@@ -22,19 +22,19 @@ A rebuild must start within 15 s. A server counts as silent after 2.5 s, or 4 s 
 
 ## Cost of a round
 
-The planner shares the database's thread with the failovers that it follows. The limit is one pass over 20 bytes for each deviating volume, about 1 ms for 300,000.
-`cellfs-planner-bench` has 300,000 volumes on 60 servers. The table gives the median and the slowest round, in ms.
+The planner shares the database's thread with the failovers that it follows. The limit is one pass over 40 bytes for each deviating volume, about 1 ms for 300,000.
+`cellfs-planner-bench` has 300,000 volumes on 60 servers. The table gives the median and the slowest round, in ms. Only the last column had its CPU alone; on shared CPUs, an earlier commit of that design took 5 to 11 ms.
 
-| Phase | Steps; commits | Reading each deviating entry | Keeping 32 bytes for each |
+| Phase | Steps; commits | Reading each deviating entry | Keeping 40 bytes for each |
 |---|---|---|---|
-| Healthy | 0 | 0.4 | 0.1 |
-| Policy turned on | 300,000; 150 | 42; 150 | 5.5; 91 |
-| Server lost | 9,996; 5 | 25; 70 | 11; 82 |
-| Zone lost | 300,000; 150 | 214; 368 | 7.4; 86 |
-| Zone returned | 300,000; 150 | 151; 321 | 4.9; 121 |
+| Healthy | 0 | 0.4 | 0.15 |
+| Policy turned on | 300,000; 150 | 42; 150 | 6.5; 81 |
+| Server lost | 9,996; 5 | 25; 70 | 14; 93 |
+| Zone lost | 300,000; 150 | 214; 368 | 11; 129 |
+| Zone returned | 300,000; 150 | 151; 321 | 8.4; 117 |
 
 I had guessed 50 ms for the first design (`alternatives/planner-reads-entries.patch`), and overlooked the cache misses of an entry's strings and submessages.
-The slowest round is now the one scan after a change of a server's state. Applying 2,000 steps takes up to 17 ms.
+The slowest round is now the one scan after a change of a server's state. Applying 2,000 steps takes up to 21 ms.
 
 `bench/protection.py`, with six real servers of 1,000 empty volumes in two zones, gave these times until every volume was protected, in two runs:
 

@@ -48,9 +48,11 @@ Task<Result<>> wait_for_assigned_standbys(Context& context) {
   uint64_t min_count = UINT64_MAX;
   TimePoint advance_time = Clock::now();
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
-    const auto reply = co_await context.location.read<pb::GetProtectionStatus>({}, Clock::now() + kServerOutageTimeout);
+    const auto reply = co_await context.location.read<pb::GetProtectionStatus>(
+        {}, Clock::now() + kServerOutageTimeout);
     if (!reply && reply.error().code != ErrorCode::kUnsupported) {
-      co_return make_error(ErrorCode::kOutcomeUnknown, "the default is on, but {}", reply.error().message);
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the default is on, but {}",
+                           reply.error().message);
     }
     if (!reply || !reply->status().enforces_standbys()) {
       co_return make_error(ErrorCode::kOutcomeUnknown,

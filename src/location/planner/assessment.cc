@@ -26,8 +26,8 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   if (home.accepts_copies() && home.may_regain_volumes && entry.purge_time_ns() == 0) {
     assessment.is_away_from_home =
         &home == &standby && standby.can_take_over(store_id) && !assessment.has_slow_standby;
-    assessment.lacks_copy_at_home =
-        &home != &standby && &home != &primary && !(cell.spans_zones() && home.zone == primary.zone);
+    assessment.lacks_copy_at_home = &home != &standby && &home != &primary &&
+                                    !(cell.spans_zones() && home.zone == primary.zone);
   }
   assessment.has_next_standby = !entry.next_standby_server().empty();
   assessment.has_handover = entry.job().is_handover();
@@ -91,7 +91,8 @@ AssessedVolume::AssessedVolume(const CellView& cell, const pb::VolumeEntry& entr
                            (!has_job || entry.job().kind() == pb::JOB_KIND_RELEASE)),
       has_working_primary(has_settled_location &&
                           cell.get_server(primary_index).is_serving(entry.store_id())),
-      can_hand_over(entry.standby().is_in_sync() && cell.get_server(standby_index).can_take_over(entry.standby().store_id())),
+      can_hand_over(entry.standby().is_in_sync() &&
+                    cell.get_server(standby_index).can_take_over(entry.standby().store_id())),
       was_ever_in_sync(entry.standby().store_id() != 0) {}
 
 const std::vector<AssessedVolume>& DeviationIndex::list_deviations(const Database& database,

@@ -62,8 +62,8 @@ uint64_t CellView::compute_fingerprint() const {
                                          server.state == ServerState::kStopping, server.is_draining,
                                          server.has_slow_link, server.may_regain_volumes));
     for (const PartitionView& partition : server.partitions) {
-      boost::hash_combine(hash,
-                          std::tuple(partition.store_id, partition.is_slow, partition.is_full, partition.is_out_of_space()));
+      boost::hash_combine(hash, std::tuple(partition.store_id, partition.is_slow, partition.is_full,
+                                           partition.is_out_of_space()));
     }
   }
   return hash;

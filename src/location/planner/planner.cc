@@ -123,7 +123,7 @@ class Round {
         cell_.get_server(volume.standby_index).state == ServerState::kStable;
     if (!(assessment.has_stopping_primary || (primary.is_running() && is_standby_stable)) ||
         work_[primary.index].handover_count >=
- (assessment.has_stopping_primary ? kMaxStopHandoverCount : kMaxElectiveHandoverCount) ||
+            (assessment.has_stopping_primary ? kMaxStopHandoverCount : kMaxElectiveHandoverCount) ||
         !history_.may_hand_over(volume.id, primary.name, now_)) {
       return;
     }
@@ -161,11 +161,12 @@ class Round {
   // Remembers a search that found nothing, because it would fail for most volumes of that pair.
   const ServerView* choose_standby_server(const AssessedVolume& volume,
                                           const CopyRequirements& requirements) {
-    const Search search(volume.primary_index, volume.standby_index, requirements.needs_home ? volume.home_index : kNoServerIndex, requirements.needs_other_zone,
-                        requirements.is_elective, requirements.max_used_percent);
+    const Search search(volume.primary_index, volume.standby_index,
+                        requirements.needs_home ? volume.home_index : kNoServerIndex,
+                        requirements.needs_other_zone, requirements.is_elective,
+                        requirements.max_used_percent);
     if (failed_searches_.contains(search)) return nullptr;
-    const ServerView* target =
-        chooser_.choose_standby_server(get_entry(volume), requirements);
+    const ServerView* target = chooser_.choose_standby_server(get_entry(volume), requirements);
     if (target) ++work_[volume.primary_index].fill_count;
     if (!target && requirements.byte_count == 0 && !history_.has_failed_fills(volume.id))
       failed_searches_.insert(search);
@@ -188,9 +189,10 @@ class Round {
     const bool is_relief = is_optional && assessment.has_full_standby;
     if (is_relief && work_[volume.standby_index].relief_count >= kMaxReliefCount) return;
     const ServerView* target = choose_standby_server(
-        volume,
-        {.is_elective = true, .max_used_percent = is_optional ? kMaxOptionalTargetPercent : 100,
-         .needs_other_zone = !must_leave && cell_.spans_zones(), .needs_home = is_optional && !is_relief});
+        volume, {.is_elective = true,
+                 .max_used_percent = is_optional ? kMaxOptionalTargetPercent : 100,
+                 .needs_other_zone = !must_leave && cell_.spans_zones(),
+                 .needs_home = is_optional && !is_relief});
     if (!target) return;
     if (assessment.has_full_standby) ++work_[volume.standby_index].relief_count;
     const bool can_fill_first =

@@ -91,7 +91,8 @@ const ServerView* TargetChooser::choose_server(uint64_t volume_id,
   return server;
 }
 
-const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& entry, const CopyRequirements& requirements) {
+const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& entry,
+                                                       const CopyRequirements& requirements) {
   const ServerView& primary = cell_.get_server(entry.server());
   const ServerView& standby = cell_.get_server(entry.standby().server());
   const ServerView& home = cell_.get_server(entry.home_server());
@@ -109,7 +110,7 @@ const ServerView* TargetChooser::choose_standby_server(const pb::VolumeEntry& en
     if (requirements.is_elective && (failure_rank != 0 || is_unstable))
       return std::optional<Rank>();
     return std::optional(Rank(failure_rank, is_unstable, is_in_zone,
- targets_[server.index].is_nearly_full, &server != &home));
+                              targets_[server.index].is_nearly_full, &server != &home));
   });
 }
 

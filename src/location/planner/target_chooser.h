@@ -26,7 +26,8 @@ class TargetChooser {
   void add_incoming_copy(const ServerView& server, uint64_t byte_count);
 
   // These count the copy. Null if no server can take it.
-  const ServerView* choose_standby_server(const pb::VolumeEntry& entry, const CopyRequirements& requirements);
+  const ServerView* choose_standby_server(const pb::VolumeEntry& entry,
+                                          const CopyRequirements& requirements);
   const ServerView* choose_replica_server(const pb::VolumeEntry& entry);
 
  private:

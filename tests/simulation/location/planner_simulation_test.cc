@@ -87,8 +87,7 @@ TEST_F(PlannerTest, CopiesSeparateAndVolumesReturnAfterTheOutageOfAZone) {
   cell_.run_for(20s);
   cell_.change_sync_site();
   EXPECT_TRUE(cell_.run_until_protected(5min));
-  EXPECT_EQ(cell_.count_volumes(is_in_one_zone),
-            0);
+  EXPECT_EQ(cell_.count_volumes(is_in_one_zone), 0);
   EXPECT_EQ(cell_.count_primaries(0), primary_count);
   expect_no_further_steps();
 }
@@ -300,8 +299,8 @@ TEST(PlannerSimulationTest, RestoresThePolicyAfterRandomFaultsAndThenRests) {
     cell.run_for(2min);
     EXPECT_EQ(cell.get_step_count(), step_count);
     EXPECT_EQ(cell.count_volumes([](const pb::VolumeEntry& entry) {
-      return !entry.standby().is_in_sync() || is_in_one_zone(entry) ||
-             entry.replicas_size() > 2 || entry.has_job();
+      return !entry.standby().is_in_sync() || is_in_one_zone(entry) || entry.replicas_size() > 2 ||
+             entry.has_job();
     }),
               0);
     EXPECT_THAT(cell.get_violations(), IsEmpty());

@@ -71,10 +71,9 @@ TEST_F(PlanCommandTest, WithoutThePolicyOnlyAPlannedStopMakesAServerTheHome) {
 }
 
 TEST_F(PlanCommandTest, PlannedStopCancelsAMoveAndThenHandsOver) {
-  const CellView cell(
-      {{.name = "a1", .state = ServerState::kStopping, .partitions = {{1, 1000}}},
-       {.name = "b1", .state = ServerState::kStable, .partitions = {{3, 1000}}}},
-      /*enforces_standbys=*/false);
+  const CellView cell({{.name = "a1", .state = ServerState::kStopping, .partitions = {{1, 1000}}},
+                       {.name = "b1", .state = ServerState::kStable, .partitions = {{3, 1000}}}},
+                      /*enforces_standbys=*/false);
   const auto run_round = [&] {
     DeviationIndex index;
     const Plan plan = plan_steps(database_, cell, index.list_deviations(database_, cell), {}, {});
