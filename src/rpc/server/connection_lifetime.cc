@@ -71,6 +71,13 @@ bool ServerConnection::begin_handshake() {
   return true;
 }
 
+// A client that has waited for its handshake brings a backlog. Thousands of those backlogs are each
+// light, so they stay in the handshakes' flow, for as long again as the wait.
+void ServerConnection::begin_catch_up(TimePoint now) {
+  is_catching_up_ = true;
+  catch_up_end_time_ = now + (now - accept_time_);
+}
+
 Result<> ServerConnection::handle_hello(std::string_view payload) {
   pb::Hello hello;
   if (!hello.ParseFromArray(payload.data(), payload.size())) {

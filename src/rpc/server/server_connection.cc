@@ -6,6 +6,12 @@
 #include "runtime/socket.h"
 
 namespace cellfs::rpc {
+namespace {
+
+// The handshakes' flow stands for many users, so beside heavy ones it counts as this many.
+constexpr int kHandshakeWeight = 8;
+
+}  // namespace
 
 void ServerConnection::handle_ready() {
   prefetch_shared_object(this);
@@ -31,17 +37,21 @@ void ServerConnection::schedule_turn() {
   const bool can_shed =
       has_input && phase_ == Phase::kEstablished && !transport_->is_closed_by_peer();
   credits_.set_awaiting_turn(true);
+  is_catching_up_ = is_catching_up_ && Clock::now() < catch_up_end_time_ &&
+                    !credits_.is_over_cpu_share() && &get_call_flow() == &account_->flow;
   // Among hundreds of heavy users, each uses so little of a loop that it would count as light.
   if (credits_.is_over_cpu_share()) shard_->get_scheduler().mark_heavy(get_flow());
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? input_time + sched::kQueueTimeout : TimePoint::max());
   // A handshake ends before another begins. Its client can no longer be told that it waits.
-  if (phase_ == Phase::kHandshaking && transport_->has_started_handshake())
+  // Likewise, the calls of clients that have just connected precede those who would add more.
+  if (phase_ == Phase::kHandshaking ? transport_->has_started_handshake() : is_catching_up_)
     sched::FairQueue::move_to_front(*this);
 }
 
 TurnScheduler::Flow& ServerConnection::get_flow() const {
-  return transport_->is_closed_by_peer() ? shard_->get_handshake_flow() : get_call_flow();
+  return is_catching_up_ || transport_->is_closed_by_peer() ? shard_->get_handshake_flow()
+                                                            : get_call_flow();
 }
 
 TurnScheduler::Flow& ServerConnection::get_call_flow() const {
@@ -53,7 +63,9 @@ TurnScheduler::Flow& ServerConnection::get_call_flow() const {
 
 void ServerConnection::charge_flow(TurnScheduler::Flow& flow, Duration cost) {
   shard_->get_scheduler().charge(flow, cost);
-  if (&flow != &shard_->get_handshake_flow()) credits_.record_cpu_time(cost);
+  if (&flow == &shard_->get_handshake_flow())
+    shard_->get_scheduler().refund_cost(flow, cost - cost / kHandshakeWeight);
+  if (is_catching_up_ || &flow != &shard_->get_handshake_flow()) credits_.record_cpu_time(cost);
   record_usage({.cost = cost});
 }
 
@@ -66,12 +78,14 @@ void ServerConnection::run_turn(const Turn& turn) {
   const auto self = shared_from_this();
   // A handshake is charged to the handshake budget, although it ends in the user's account.
   TurnScheduler::Flow& flow = get_flow();
+  const bool was_handshaking = phase_ == Phase::kHandshaking;
   credits_.set_awaiting_turn(false);
   is_in_turn_ = true;
   const Result<> result = transfer_frames(turn);
   result ? update_buffer_size() : close_with_error(result.error());
   is_in_turn_ = false;
   charge_flow(flow, shard_->get_scheduler().measure_turn(turn));
+  if (was_handshaking && phase_ == Phase::kEstablished) begin_catch_up(turn.start_time);
   if (result) schedule_turn();
   if (phase_ == Phase::kHandshaking) shard_->get_handshakes().promote_expedited_connection();
 }
@@ -109,7 +123,7 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
   TimePoint now = turn.start_time;
   credits_.record_turn(get_kernel_arrival_time(), calls_.get_arrival_time(),
                        shard_->get_scheduler().is_light(get_call_flow()), now);
-  if (phase_ == Phase::kEstablished && shard_->get_scheduler().is_light(get_call_flow()))
+  if (&get_flow() != &shard_->get_handshake_flow() && shard_->get_scheduler().is_light(get_flow()))
     shard_->update_handshake_share(credits_.get_input_wait());
   while (true) {
     TRY_ASSIGN(const Transport::Frame frame, transport_->peek_frame());

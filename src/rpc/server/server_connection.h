@@ -89,6 +89,7 @@ class ServerConnection : public Peer,
   // In connection_lifetime.cc.
   void request_handshake();
   void record_end();
+  void begin_catch_up(TimePoint now);
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   void close_with_error(const Error& error);
@@ -100,6 +101,7 @@ class ServerConnection : public Peer,
   std::shared_ptr<Account> account_;
   Phase phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
+  bool is_catching_up_ = false;  // See begin_catch_up.
   std::atomic<bool> has_ended_ = false;
   TimePoint readable_time_ = TimePoint::max();  // Since when the socket has had unread input.
   std::atomic<TimePoint> receive_time_ = Clock::now();
@@ -118,6 +120,8 @@ class ServerConnection : public Peer,
 
   const uint64_t id_;
   TimePoint handshake_start_time_ = Clock::now();
+  const TimePoint accept_time_ = handshake_start_time_;
+  TimePoint catch_up_end_time_;
   SessionId session_{};
   ClientDigests digests_;
   std::string channel_binding_;

@@ -50,6 +50,8 @@ class TurnScheduler {
   void schedule_flush(Client& client);
 
   void charge(Flow& flow, Duration cost) { queue_.charge(flow, cost.count()); }
+  // Returns `cost` to the equal share of `flow`, but not to its minimum share.
+  void refund_cost(Flow& flow, Duration cost) { queue_.charge_external_cost(flow, -cost.count()); }
   void mark_heavy(Flow& flow) { queue_.mark_heavy(flow); }
   // The CPU time that the current turn has used.
   Duration measure_turn(const Turn& turn) const;
