@@ -31,7 +31,8 @@ So 8,000 need 4.8 CPU-seconds, or 1.2 s of four CPUs that do nothing else. The w
 The share alone fails at the end of a storm, when the last clients bring seconds of backlog. On the shared machine, keeping those calls apart showed no gain: 12 ms against 10.
 
 In the chosen row the heavy user still completed up to 70,000 calls a second during the storm, because handshakes and that user divided the rest equally. The flow now counts as eight users.
-**That last step ran only on the shared machine:** WEIGHTRESULT
+**That last step ran only on the shared machine:** 7.7 / 1,458 and 10.9 / 541, against 696 / 1,294 for 0.5.0 directly afterwards. The reconnect took 2.1 and 2.3 s, against 1.6.
+The median mutation in its first second took 174 and 13 ms, against 614.
 
 **Awaited clients.** A notification to a session without a connection expedites its next handshake, which the ClientHello's digest identifies. In the two seconds after the reconnect, connected users'
 median mutation took 1,769 and 303 ms, or 1,180 and 154 *, against 2,081 and 1,376 without it. It did not lower the p99: each client that returns writes too, so soon nearly all are awaited.
