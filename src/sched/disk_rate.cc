@@ -22,6 +22,16 @@ void DiskRate::record_paced_cost(int64_t cost, TimePoint now) {
   sample_cost_ = 0;
 }
 
+void DiskRate::record_throughput(int64_t cost, TimePoint now) {
+  throughput_cost_ += cost;
+  const Duration elapsed = now - throughput_start_time_;
+  if (elapsed < kDiskThroughputInterval) return;
+  if (saturating_rate_ == 0)
+    bytes_per_second_ = std::max(bytes_per_second_, throughput_cost_ / to_seconds(elapsed));
+  throughput_start_time_ = now;
+  throughput_cost_ = 0;
+}
+
 void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now) {
   const double delay_seconds = to_seconds(now - start_time) - cost / bytes_per_second_;
   slow_count_ = delay_seconds > to_seconds(kMinDiskDelayLimit) ? slow_count_ + 1 : 0;

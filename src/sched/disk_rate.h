@@ -23,6 +23,8 @@ class DiskRate {
   double get_bytes_per_second() const { return bytes_per_second_; }
 
   void record_paced_cost(int64_t cost, TimePoint now);
+  // For all writes. Until the device has been saturated, the rate is at least what it has taken.
+  void record_throughput(int64_t cost, TimePoint now);
   void record_backlog(TimePoint now) { backlog_time_ = now; }
   // For every request that reached the device, paced or not.
   void record_latency(TimePoint start_time, int64_t cost, TimePoint now);
@@ -37,6 +39,8 @@ class DiskRate {
   double delay_limit_seconds_ = to_seconds(kMinDiskDelayLimit);
   TimePoint sample_start_time_;
   int64_t sample_cost_ = 0;
+  TimePoint throughput_start_time_;
+  int64_t throughput_cost_ = 0;
   int64_t delayed_count_ = 0;  // Of consecutive requests.
   int64_t slow_count_ = 0;     // The same for kMinDiskDelayLimit.
   TimePoint slow_time_ = TimePoint::min();

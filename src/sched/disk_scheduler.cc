@@ -68,6 +68,7 @@ void DiskScheduler::finish_transfer(Request& request, int64_t byte_count, TimePo
     add_paced_cost(queue, cost - request.estimated_cost_, now);
     queue.rate.record_paced_cost(cost, now);
   }
+  if (request.demand_.direction == DiskDirection::kWrite) queue.rate.record_throughput(cost, now);
   if (is_device_read) queue.rate.record_latency(request.start_time_, cost, now);
 }
 

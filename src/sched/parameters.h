@@ -128,6 +128,7 @@ inline constexpr int64_t kMaxBatchReadBytes = 512 * kKiB;
 inline constexpr double kMinDiskBytesPerSecond = 64e6;  // Half of it finishes a night.
 inline constexpr double kInitialDiskBytesPerSecond = 100e6;
 inline constexpr Duration kDiskSampleInterval = 100ms;
+inline constexpr Duration kDiskThroughputInterval = 1s;  // Longer than a provisioned disk's burst.
 inline constexpr double kMaxDiskRateGrowth = 0.04;  // This and the next three are for each sample.
 inline constexpr double kMinDiskRateGrowth = 0.005;
 inline constexpr double kDiskRateAcceleration = 0.0002;

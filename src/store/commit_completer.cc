@@ -3,7 +3,14 @@
 #include <algorithm>
 #include <future>
 
+#include "base/thread_priority.h"
+
 namespace cellfs::store {
+
+// At a lower priority, the loops would add commits faster than the thread completes them.
+CommitCompleter::CommitCompleter() {
+  thread_.post([] { set_thread_priority(ThreadPriority::kEventLoop); });
+}
 
 void CommitCompleter::complete_commits(std::vector<PendingCommit>& commits,
                                        const Result<uint64_t>& position) {

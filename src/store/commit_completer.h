@@ -27,6 +27,8 @@ class CommitCompleter {
   // Fewer cost less than waking the other thread.
   static constexpr int kMinOffloadedCount = 16;
 
+  CommitCompleter();
+
   // On the log's thread. Empties `commits`.
   void complete_commits(std::vector<PendingCommit>& commits, const Result<uint64_t>& position);
   // On any other thread. Blocks until the callbacks of all earlier calls have run.

@@ -98,6 +98,14 @@ TEST(WriteTest, PausesOfAFastDiskDoNotLowerItsRate) {
   EXPECT_GT(measure_writers(simulation, 8, 20s).mb_per_s, 0.7 * 1000);
 }
 
+TEST(WriteTest, PacingStartsAtTheRateThatTheDiskHasTaken) {
+  DiskSimulation simulation(kFastDisk);
+  add_writers(simulation, 8, kMiB, 0);
+  simulation.run_for(3s);
+  simulation.add_light_users(kLightWritesPerSecond, kWrite);
+  EXPECT_GT(measure_writers(simulation, 8, 2s).mb_per_s, 0.7 * 1000);
+}
+
 TEST(WriteTest, StaysUnderAProvisionedRate) {
   DiskSimulation simulation({.bytes_per_second = 2e9, .provisioned_bytes_per_second = 250e6});
   simulation.add_light_users(kLightWritesPerSecond, kWrite);
