@@ -42,6 +42,7 @@ TABLE = [
     (SERVERS, "RegisterServer FollowVolumes ReportProgress StageRelease StageMove DecideMove"),
     (SERVERS, "MeasureDifference"),
     (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
+    (SERVERS, "ShipCommitsWithCredit"),
     (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion ProbePrimary"),
     (OPERATORS, "RemoveVolume SetStandby SetStandbyDefault GetProtectionStatus"),
     (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),

@@ -100,13 +100,18 @@ std::unexpected<Error> make_detached_error(uint64_t volume_id) {
 }
 
 void CommitApplier::add_handler(rpc::Server& server) {
-  server.add_handler<pb::ShipCommits>([this](rpc::Call call, pb::ShipCommits::Request request) {
-    call.mark_parked();
-    const auto batch = std::make_shared<Batch>(std::move(call), std::move(request));
-    if (!batch->request.is_heavy()) return apply_batch(batch, batch->call.get_loop());
-    EventLoop& loop = heavy_thread_.get_loop();
-    loop.post([this, batch, &loop] { apply_batch(batch, loop); });
+  server.add_handler<pb::ShipCommits>(std::bind_front(&CommitApplier::receive_batch, this));
+  server.add_handler<pb::ShipCommitsWithCredit>([this](rpc::Call call, auto request) {
+    receive_batch(std::move(call), std::move(*request.mutable_batch()));
   });
+}
+
+void CommitApplier::receive_batch(rpc::Call call, pb::ShipCommits::Request request) {
+  call.mark_parked();
+  const auto batch = std::make_shared<Batch>(std::move(call), std::move(request));
+  if (!batch->request.is_heavy()) return apply_batch(batch, batch->call.get_loop());
+  EventLoop& loop = heavy_thread_.get_loop();
+  loop.post([this, batch, &loop] { apply_batch(batch, loop); });
 }
 
 void CommitApplier::begin_attachment(VolumeId id, uint64_t attachment_id, StoredCopy copy) {

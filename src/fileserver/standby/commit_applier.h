@@ -32,6 +32,7 @@ class CommitApplier {
   struct Run;
 
   std::shared_ptr<Inflow> find_inflow(const pb::ShipCommits::Run& run);
+  void receive_batch(rpc::Call call, pb::ShipCommits::Request request);
   void apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& loop);
 
   std::mutex mutex_;

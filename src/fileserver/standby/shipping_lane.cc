@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConfirmationTimeout = 1600ms;
 constexpr Duration kDeadlineCheckInterval = 20ms;
 constexpr Duration kShipTimeout = 10s;
+// A batch is then repeated without credit, because a busy link must not get the standby evicted.
+constexpr Duration kMaxCreditWait = kConfirmationTimeout / 4;
 constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
 constexpr size_t kMaxLightBatchCount = 64;  // In flight.
@@ -49,7 +51,10 @@ rpc::Channel& ShippingLane::get_channel() {
   if (channel_) return *channel_;
   channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
   channel_->set_connect_handler([this] { is_connected_ = true; });
-  channel_->set_disconnect_handler([this] { is_connected_ = false; });
+  channel_->set_disconnect_handler([this] {
+ is_connected_ = false;
+ uses_credit_ = options_.is_heavy;
+ });
   return *channel_;
 }
 
@@ -99,7 +104,8 @@ void ShippingLane::start_batches() {
 }
 
 Task<> ShippingLane::ship_batch() {
-  pb::ShipCommits::Request request;
+  pb::ShipCommitsWithCredit::Request message;
+  pb::ShipCommits::Request& request = *message.mutable_batch();
   request.set_is_heavy(options_.is_heavy);
   std::vector<ShipmentPtr> batch;
   for (size_t byte_count = 0; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
@@ -114,8 +120,7 @@ Task<> ShippingLane::ship_batch() {
       run.add_commits(std::move(commit));
     }
   }
-  const auto reply =
-      co_await get_channel().call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
+  const auto reply = co_await send_batch(message);
   std::vector<ShipmentPtr> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
@@ -128,6 +133,30 @@ Task<> ShippingLane::ship_batch() {
   if (repeated.empty()) co_return;
   co_await loop_.sleep_for(kRetryDelay);
   queue_.insert(queue_.end(), repeated.begin(), repeated.end());
+}
+
+Task<Result<pb::ShipCommits::Reply>> ShippingLane::send_batch(
+    const pb::ShipCommitsWithCredit::Request& request) {
+  if (uses_credit_) {
+    const Completion<Result<pb::ShipCommits::Reply>> completion;
+    const TimePoint deadline = Clock::now() + kMaxCreditWait;
+    // The call's own deadline extends while its bytes move.
+    Timer timer(loop_);
+    timer.start_at(deadline, [completion] {
+      completion.set_value(make_error(ErrorCode::kTimeout, "the batch lacks credit"));
+    });
+    get_channel().start_call(
+        rpc::get_declaration<pb::ShipCommitsWithCredit>(), request, deadline,
+        [completion](Result<std::string_view> payload) {
+          completion.set_value(
+              rpc::Channel::parse_payload<pb::ShipCommits::Reply>(std::move(payload)));
+        });
+    Result<pb::ShipCommits::Reply> reply = co_await completion;
+    if (reply) co_return reply;
+    if (reply.error().code == ErrorCode::kUnsupported) uses_credit_ = false;
+  }
+  co_return co_await get_channel().call<pb::ShipCommits>(request.batch(),
+                                                         Clock::now() + kShipTimeout);
 }
 
 void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,

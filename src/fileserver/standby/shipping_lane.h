@@ -55,6 +55,7 @@ class ShippingLane {
   rpc::Channel& get_channel();
   Task<> send_empty_batch();
   Task<> ship_batch();
+  Task<Result<pb::ShipCommits::Reply>> send_batch(const pb::ShipCommitsWithCredit::Request& request);
   void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
                   const Result<>& result);
   void check_deadlines();
@@ -66,6 +67,7 @@ class ShippingLane {
   std::unordered_map<ShipmentPtr, TimePoint> deadlines_;  // Of those in queue_ or in a batch.
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_connecting_ = false;
+  bool uses_credit_ = options_.is_heavy;  // Unless the server is older than 0.6.0.
   Timer collection_timer_{loop_};
   Timer deadline_timer_{loop_};
 
