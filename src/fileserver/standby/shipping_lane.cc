@@ -52,9 +52,9 @@ rpc::Channel& ShippingLane::get_channel() {
   channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
   channel_->set_connect_handler([this] { is_connected_ = true; });
   channel_->set_disconnect_handler([this] {
- is_connected_ = false;
- uses_credit_ = options_.is_heavy;
- });
+    is_connected_ = false;
+    uses_credit_ = options_.is_heavy;
+  });
   return *channel_;
 }
 

@@ -55,7 +55,8 @@ class ShippingLane {
   rpc::Channel& get_channel();
   Task<> send_empty_batch();
   Task<> ship_batch();
-  Task<Result<pb::ShipCommits::Reply>> send_batch(const pb::ShipCommitsWithCredit::Request& request);
+  Task<Result<pb::ShipCommits::Reply>> send_batch(
+      const pb::ShipCommitsWithCredit::Request& request);
   void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
                   const Result<>& result);
   void check_deadlines();

@@ -5,7 +5,15 @@
 namespace cellfs::fileserver {
 namespace {
 
-// The test answers for the standby. The light lane runs on its thread, inside wait_until.
+template <typename Method>
+pb::MethodDeclaration declare_for_anyone() {
+  pb::MethodDeclaration method = rpc::get_declaration<Method>();
+  *method.mutable_roles() = rpc::kEcho.roles();
+  return method;
+}
+
+// The test answers for a standby of release 0.5.0. The light lane runs on the test's thread, inside
+// wait_until.
 class CommitShipperTest : public rpc::RpcTest {
  protected:
   struct Batch {
@@ -14,8 +22,7 @@ class CommitShipperTest : public rpc::RpcTest {
   };
 
   CommitShipperTest() {
-    pb::MethodDeclaration method = rpc::get_declaration<pb::ShipCommits>();
-    *method.mutable_roles() = rpc::kEcho.roles();
+    const pb::MethodDeclaration method = declare_for_anyone<pb::ShipCommits>();
     server_->add_raw_handler(method, [this](rpc::Call call, std::string_view payload) {
       auto request = get_value(rpc::Channel::parse_payload<pb::ShipCommits::Request>(payload));
       if (request.runs().empty()) return call.send_reply(pb::ShipCommits::Reply());
@@ -23,8 +30,9 @@ class CommitShipperTest : public rpc::RpcTest {
       const std::scoped_lock lock(mutex_);
       batches_.emplace_back(std::move(call), std::move(request));
     });
-    start_server();
   }
+
+  void SetUp() override { start_server(); }
 
   // With one commit, whose local sync has ended.
   ShipmentPtr start_shipment(uint64_t volume, bool is_heavy, size_t byte_count = 100) {
@@ -114,6 +122,27 @@ TEST_F(CommitShipperTest, LargeBacklogOfLightUsersIsHeavy) {
   Batch batch = take_batch();
   EXPECT_TRUE(batch.request.is_heavy());
   confirm_batch(std::move(batch));
+}
+
+class CreditShipperTest : public CommitShipperTest {
+ protected:
+  CreditShipperTest() {
+    server_->add_raw_handler(declare_for_anyone<pb::ShipCommitsWithCredit>(),
+                             [this](rpc::Call call, std::string_view) {
+                               const std::scoped_lock lock(mutex_);
+                               held_calls_.push_back(std::move(call));
+                             });
+  }
+};
+
+TEST_F(CreditShipperTest, UnansweredHeavyBatchIsRepeatedWithoutCredit) {
+  // A loaded machine can refuse the credit, and the batch then goes without it at once.
+  for (uint64_t volume = 1; get_held_count() == 0; ++volume) {
+    ASSERT_LT(volume, 100);
+    const ShipmentPtr shipment = start_shipment(volume, /*is_heavy=*/true);
+    confirm_batch(take_batch());
+    EXPECT_FALSE(shipment->mirror->has_failed());
+  }
 }
 
 }  // namespace
