@@ -54,7 +54,7 @@ The feedback stays for servers with under four CPUs or a loop for each. With fou
 A load without writes can lose a quarter (inferred). `thread_count` restores the former layout. In that run of `night_capacity` the other threads were confined permanently, and the backup moved nothing.
 So they are confined only while the loops use over 70% of their CPUs, and released below 60%. The backup then moved 41 MB/s, in one run at a lower rate on the busier machine.
 
-Causes 2 and 3 were not timed alone. Together, with four loops and 18 s untraced, they gave 3.9 / 10.4, with 16 in the worst second. The tables' faults were gone from the next profile.
+Causes 2 and 3 were not timed alone. Together, with four loops and 18 s untraced, they gave 3.9 / 10.4, with 16 in the worst second.
 
 ## Equal shares
 
