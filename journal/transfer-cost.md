@@ -35,10 +35,12 @@ From profiles of 1 million files on tmpfs, with 5,000 random files replaced betw
 |---|---|---|---|
 | 1 million empty files on tmpfs, two runs | 2.2 and 2.2 s | 1.6 s (one run) | 0.8 s |
 | With 16 snapshots, two runs | 8.2 and 13.7 s | 7.2 and 8.9 s | 1.1 s |
+| Both with 0.5.0, one run | 3.2 s; 14.7 s | 2.9 s; 11.0 s | 1.7 s; 3.9 s |
 | 2 GiB in files of 1 MiB on the shared disk, in the page cache | 2.2 s, 990 MB/s | | |
 | The same, uncached, four runs | 4.2 to 5.2 s, 415 to 515 MB/s | | |
 | 1 GiB in files of 16 KiB, uncached, three runs | 2.7 s, 400 MB/s | | |
 
+So the gain is modest at this size, and a move never took much longer than a fill of the same snapshots: the factor of four came from the snapshots and the competing load.
 The last three rows were not compared with 0.5.0, and no change above aims at them. They are 90%, 62 to 78% and 60% of their limits.
 
 ## Wrong guesses
@@ -50,5 +52,5 @@ The last three rows were not compared with 0.5.0, and no change above aims at th
 ## What stands in the way
 
 A replaced file costs about 55 µs in a difference, against 2 µs in a full stream, because it changes five scattered keys that the receiver must read first.
-Lookups in its tables are 65% of the receiver's time. So snapshots that have changed 8% of the files triple the time of a fill and of a move alike.
+Lookups in its tables are 65% of the receiver's time. So snapshots that have changed 8% of the files multiply the time of a fill and of a move alike by four to six.
 Sending all versions in one pass in key order would remove that, but needs a new stream format.
