@@ -65,7 +65,9 @@ Result<> check_new_directory(const Path& directory) {
        entry.increment(error)) {
     // The server goes on saving its state when the disk of its state directory is replaced.
     const Path name = entry->path().filename();
-    is_empty &= name == "lost+found" || name == kPrincipalsFile || name == kEntryCacheFile;
+    const bool is_being_saved = name.string().starts_with('.') && name.extension() == ".tmp";
+    is_empty &= name == "lost+found" || name == kPrincipalsFile || name == kEntryCacheFile ||
+                is_being_saved;
   }
   if (directory.is_absolute() && !error && is_empty) return {};
   return make_error(ErrorCode::kInvalidArgument,

@@ -65,6 +65,7 @@ def test_volumes_are_restored_to_a_disk_that_was_replaced_without_a_restart(star
     cell.pause_node("file-0")  # The server never finds the path absent.
     directory.rename(directory.with_name("replaced"))
     directory.mkdir()
+    (directory / ".0123456789abcdef.tmp").touch()  # As while the server replaces a state file.
     cell.resume_node("file-0")
     cell.run("partition", "add", "file-0", directory)
     cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
