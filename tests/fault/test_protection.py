@@ -64,6 +64,19 @@ def test_copies_of_a_lost_server_are_rebuilt_after_a_change_of_the_sync_site(sta
     assert cell.read_file(f"{name}:/file") == b"contents"
 
 
+def test_frozen_primary_resumes_after_both_copies_are_elsewhere(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    pid = cell.get_pid("file-1")
+    cell.pause_node("file-1")
+    wait_until(lambda: "file-1" not in list_servers(cell, name))
+    wait_for_standby(cell, name)
+    cell.resume_node("file-1")
+    cell.run("status", "--wait")
+    wait_until(lambda: count_stored_copies(cell, "file-1") == 0)
+    assert cell.get_pid("file-1") == pid
+
+
 def test_restart_of_all_servers_fails_no_write_and_moves_no_copy(start_cell, tmp_path):
     cell = start_cell(file_servers=3)
     cell.run("volume", "default-standby", "on")

@@ -297,14 +297,14 @@ Task<Result<>> ControllerHost::demote_copy(ControlledVolume& volume) {
       context_.claims.release_claim(local.id, grant.fencing_number);
   }
   CO_TRY(co_await copies_.demote_copy(local));
-  const bool has_other_primary = local.entry && local.entry->server() != context_.self.name;
-  if (const auto primary =
-          context_.peers.get_channel(has_other_primary ? local.entry->server() : "")) {
-    pb::Redirect redirect;
-    redirect.set_server(local.entry->server());
-    redirect.set_address((*primary)->get_endpoint().address);
-    redirect.set_generation(local.entry->generation());
-    local.set_redirect(std::move(redirect));
+  if (local.entry && local.entry->server() != context_.self.name) {
+    if (const auto address = context_.peers.get_address(local.entry->server())) {
+      pb::Redirect redirect;
+      redirect.set_server(local.entry->server());
+      redirect.set_address(*address);
+      redirect.set_generation(local.entry->generation());
+      local.set_redirect(std::move(redirect));
+    }
   }
   context_.volumes.publish_volume(local);
   co_return {};

@@ -297,7 +297,7 @@ Task<> LocationLink::register_server() {
       const auto reply =
           co_await client_.write<pb::RegisterServer>(request, Clock::now() + kCallTimeout);
       if (reply) {
-        observe_server(reply->previous());
+        if (reply->has_previous()) observe_server(reply->previous());
         registered = entry;
         next_time = Clock::now() + kRegistrationInterval;
         for (size_t index = 0; index < waiter_count; ++index) {
