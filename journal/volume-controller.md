@@ -37,7 +37,12 @@ The adoption of any other volume used to take 100 ms, for which the command wait
 
 My first plan was to withdraw the callbacks while the primary still serves. That makes readers of open files wait for the whole promotion.
 
-An idle server of 5,000 volumes stopped in 0.8 s.
+An idle server of 5,000 volumes stopped in 0.8 s. Under the load of `bench/standby.py --rows planned_stop`, on 32 CPUs, the longest call took 1.18, 1.20 and 1.20 s in three runs, and none failed.
+That it was always 1.2 s pointed to a timer: a client that found the server gone kept a location of up to 2 s of age, until its failover watch asked after 1 s. With a standby, that age is now 400 ms.
+
+On 14 CPUs the same stop paused calls for 2.7 to 3.7 s, because 12,000 TLS handshakes with the new servers saturated them.
+[Spreading the handovers over 4 s](alternatives/paced-handovers.patch) gave 1.2 s there, in one run. With a third of the clients, it lowered the caching clients' longest wait from 0.56 and 0.92 s to 0.34 and 0.56 s.
+It is not merged: with the 5 s for an absent client's lease, a stop would take 9 of the supervisor's 10 s.
 
 ## A failover of 30,000 volumes
 
@@ -49,6 +54,7 @@ The same loop renews the leases. Now ten records of a kind are written each seco
 
 The proposals were also sent in the order of volume IDs, evictions first, although a tenth of the volumes had all the calls. They now go by load, two batches at a time.
 A standby does not see reads, so the lease renewals carry the primary's costs. That also orders the rebuild after a failover.
+With both changes, the longest read after the same cut took 3.45 s, in one run. The target is 3 s.
 
 ## Slow hardware
 
@@ -71,3 +77,23 @@ Commits without changed contents now take no permit. In memory, on 14 CPUs, one 
 | 16 volumes of 16 files of 8 MiB | 6.3 s | 2.5 s |
 | 100 volumes of 200 files of 64 KiB | 5.0 s | 1.5 s |
 | 16 volumes of 8,000 files of 4 KiB | 3.2 s | 1.1 s |
+
+On a quiet machine of 32 CPUs, with both servers on one disk that wrote 1.4 to 2.7 GB/s (once 0.34), in three runs:
+
+| Shape | MB/s | Of the disk's rate | 7 TB between one pair of servers |
+|---|--:|--:|--:|
+| Files of 8 MiB | 892 to 1,021 | 41 and 46% | 2.2 h |
+| Files of 64 KiB | 621 to 767 | 29 to 35% | 3.1 h |
+| Files of 4 KiB | 485 to 661 | 20 to 38% | 4.0 h |
+| 5,000 volumes of 40 KiB | 50 to 59, or 1,220 to 1,440 volumes a second | 2% | |
+
+**The target of half is missed on this disk.** A pair of servers has one connection for its pulls. Its sending thread needs 0.7 s and its receiving thread 0.5 s for each GB, so a pair cannot exceed about 1.4 GB/s.
+The survivors of a failure form many pairs, which was not measured here. An empty volume costs both servers 1.9 ms of CPU time for about a dozen commits and calls. 200 concurrent fills instead of 64 gained nothing.
+
+## Open
+
+- A handover ends the term, so the former primary is out of sync until it has caught up. Between machines, a server was destroyed in that window, and 7 volumes stayed unavailable.
+  The remedy is to commit the former primary as in sync, and to withhold acknowledgements until it is attached or evicted. That needs a copy that is paired in two terms, and a new rule of the database.
+- Of eight campaign rounds with 433 faults, two of `standby_mixed` (seeds 483,490 and 483,493) left a volume offline with nothing lost. In both, the other copy had commits that were never acknowledged.
+  The rules of 0.5.0 have the same two paths, which the simulation counts as needing an operator. Handing the volume to the copy that is ahead would close both.
+- A standby that is rolled back with its runtime directory is still promoted without a comparison while its primary is down.

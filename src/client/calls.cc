@@ -20,6 +20,8 @@ constexpr Duration kOfflineTimeout = 3s;
 // The least time between location lookups that errors cause.
 constexpr Duration kMisroutedLookupInterval = 100ms;
 constexpr Duration kUnreachableLookupInterval = 2s;
+// A server that stops on purpose hands its volumes over just before it becomes unreachable.
+constexpr Duration kHandoverLookupInterval = 400ms;
 // A server that answers only pings must not keep a call after its volume is served elsewhere.
 constexpr Duration kAttemptTimeout = 60s;
 // How long after its start the server may begin an attempt of a mutation. A caller that gives up
@@ -228,7 +230,9 @@ TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoin
       client_.locations->start_refresh(volume_.view.volume, kMisroutedLookupInterval);
   } else if (kind == ErrorKind::kUnreachable && !has_other_copy) {
     skips_backoff = error.retry_delay > 0ms;  // The channel has its own.
-    client_.locations->start_refresh(volume_.view.volume, kUnreachableLookupInterval);
+    client_.locations->start_refresh(volume_.view.volume, volume_.location->standby
+                                                              ? kHandoverLookupInterval
+                                                              : kUnreachableLookupInterval);
   }
 
   const bool is_offline =
