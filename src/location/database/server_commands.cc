@@ -18,8 +18,6 @@ std::string serialize_without_usage(pb::ServerEntry server) {
 
 void erase_server(Database& database, const std::string& name, bool records_removal) {
   database.servers.erase(name);
-  erase_elements(*database.counters.mutable_failovers(),
-                 [&](const pb::FailoverRecord& record) { return record.server() == name; });
   if (records_removal && !find_element(database.counters.removed_servers(), name))
     database.counters.add_removed_servers(name);
   database.counters.set_servers_generation(database.allocate_generation());

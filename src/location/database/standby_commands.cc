@@ -9,37 +9,21 @@
 namespace cellfs::location {
 namespace {
 
-void record_failover(const Transaction& transaction, const std::string& server) {
-  constexpr Duration kMaxFailoverDuration = 30s;  // Of all volumes after one failure.
-  constexpr Duration kFailureRetention = 2h;
-  auto& failovers = *transaction.database.counters.mutable_failovers();
-  pb::FailoverRecord* record = find_element(failovers, server, &pb::FailoverRecord::server);
-  if (!record) record = failovers.Add();
-  const Duration interval(transaction.command.time_ns() - record->time_ns());
-  if (interval > kFailureRetention) record->clear_failure_count();
-  if (interval > kMaxFailoverDuration) record->set_failure_count(record->failure_count() + 1);
-  record->set_server(server);
-  record->set_time_ns(transaction.command.time_ns());
-}
-
 bool is_job_target(const pb::VolumeEntry& entry) {
   const uint64_t store_id = entry.job().target_store_id();
   return entry.job().target_server() == entry.server() &&
          (store_id == 0 || store_id == entry.store_id());
 }
 
-// A volume returns after a planned stop, and under the protection policy also after a failure.
+// A volume returns only after a planned stop. A handover leaves one current copy for a moment, and
+// a server that has just failed is the likeliest to fail again.
 void update_home_server(const Transaction& transaction, pb::VolumeEntry& promoted) {
   const std::string& former_primary = promoted.standby().server();
-  const bool is_move = is_job_target(promoted);
-  const bool is_planned = transaction.database.get_server(former_primary).is_stopping();
-  if (!is_planned && !is_move) record_failover(transaction, former_primary);
-  if (promoted.home_server() == promoted.server() || (is_move && !promoted.job().is_handover()))
+  const bool is_operator_move = is_job_target(promoted) && !promoted.job().is_handover();
+  if (promoted.home_server() == promoted.server() || is_operator_move)
     return promoted.clear_home_server();
-  if (is_planned || (!is_move && promoted.home_server().empty() &&
-                     transaction.database.counters.enforces_standbys())) {
+  if (transaction.database.get_server(former_primary).is_stopping())
     promoted.set_home_server(former_primary);
-  }
 }
 
 // Whether a vouch can have lost the end of the term, after which either copy served alone. If that

@@ -23,7 +23,7 @@ void assess_standby(const CellView& cell, const pb::VolumeEntry& entry, Assessme
   assessment.has_full_standby = standby.is_full(store_id);
   assessment.has_stopping_primary = primary.state == ServerState::kStopping;
   const ServerView& home = cell.get_server(entry.home_server());
-  if (home.accepts_copies() && home.may_regain_volumes && entry.purge_time_ns() == 0) {
+  if (home.accepts_copies() && entry.purge_time_ns() == 0) {
     assessment.is_away_from_home =
         &home == &standby && standby.can_take_over(store_id) && !assessment.has_slow_standby;
     assessment.lacks_copy_at_home = &home != &standby && &home != &primary &&

@@ -60,7 +60,7 @@ uint64_t CellView::compute_fingerprint() const {
   for (const ServerView& server : servers_) {
     boost::hash_combine(hash, std::tuple(server.name, server.zone, server.is_running(),
                                          server.state == ServerState::kStopping, server.is_draining,
-                                         server.has_slow_link, server.may_regain_volumes));
+                                         server.has_slow_link));
     for (const PartitionView& partition : server.partitions) {
       boost::hash_combine(hash, std::tuple(partition.store_id, partition.is_slow, partition.is_full,
                                            partition.is_out_of_space()));

@@ -57,8 +57,7 @@ struct ServerView {
   bool has_slow_link = false;
   // Its peers have had time to retry since its last outage, so their failures are its own fault.
   bool has_settled = false;
-  bool is_zone_booting = false;     // Some of its servers have just returned, and others not yet.
-  bool may_regain_volumes = false;  // Its last failover is long enough ago.
+  bool is_zone_booting = false;  // Some of its servers have just returned, and others not yet.
   std::vector<PartitionView> partitions;            // The working ones.
   const pb::ReportLoad::Request* report = nullptr;  // A recent one. Valid until the next arrives.
 };

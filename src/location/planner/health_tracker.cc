@@ -14,7 +14,6 @@ namespace {
 // A longer interval is a pause of this process, during which it has observed nothing.
 constexpr Duration kMaxInterval = 1s;
 constexpr Duration kServerProbation = 1s;
-constexpr Duration kFailoverProbation = 1min;
 constexpr Duration kZoneBootTimeout = 2min;
 constexpr Duration kMaxProbation = 1h;
 // Hardware is slow if its latency exceeds both the floor and this multiple of its peers' median.
@@ -93,13 +92,6 @@ ServerView HealthTracker::observe_server(const Observation& observation,
                              !observation.is_silent(entry.name()) && !server.partitions.empty());
   ServerRecord& record = records_[entry.name()];
   server.has_settled = record.running_duration >= kFillFailureTimeout;
-  // A crash with a quick restart causes a failover, but no silence.
-  const auto* failover = find_element(observation.database.counters.failovers(), entry.name(),
-                                      &pb::FailoverRecord::server);
-  server.may_regain_volumes =
-      failover == nullptr ||
-      std::chrono::abs(Duration(observation.wall_time_ns - failover->time_ns())) >=
-          Probation{static_cast<int>(failover->failure_count())}.get_duration(kFailoverProbation);
   for (PartitionView& partition : server.partitions) {
     Duration& duration = record.stores[partition.store_id].full_duration;
     const uint64_t percent =

@@ -78,8 +78,7 @@ TEST_F(PlannerTest, ServerThatKeepsFailingDoesNotCancelTheRebuildsForEver) {
   EXPECT_EQ(count_copies(0), 0);
 }
 
-TEST_F(PlannerTest, CopiesSeparateAndVolumesReturnAfterTheOutageOfAZone) {
-  const size_t primary_count = cell_.count_primaries(0);
+TEST_F(PlannerTest, CopiesSeparateAgainAfterTheOutageOfAZone) {
   for (const size_t index : {0, 2, 4, 6}) cell_.kill_server(index);
   cell_.run_for(5min);
   EXPECT_EQ(count_unprotected(), 0);
@@ -88,12 +87,10 @@ TEST_F(PlannerTest, CopiesSeparateAndVolumesReturnAfterTheOutageOfAZone) {
   cell_.change_sync_site();
   EXPECT_TRUE(cell_.run_until_protected(5min));
   EXPECT_EQ(cell_.count_volumes(is_in_one_zone), 0);
-  EXPECT_EQ(cell_.count_primaries(0), primary_count);
   expect_no_further_steps();
 }
 
-TEST_F(PlannerTest, ServersOfAZoneThatBootOneByOneAllRegainTheirShare) {
-  const size_t primary_count = cell_.count_primaries(0);
+TEST_F(PlannerTest, ServersOfAZoneThatBootOneByOneShareItsStandbys) {
   for (const size_t index : {0, 2, 4, 6}) cell_.kill_server(index);
   cell_.run_for(5min);
   for (const size_t index : {0, 2, 4}) {
@@ -103,22 +100,7 @@ TEST_F(PlannerTest, ServersOfAZoneThatBootOneByOneAllRegainTheirShare) {
   cell_.run_for(10min);
   EXPECT_EQ(cell_.count_volumes(is_in_one_zone), 0);
   EXPECT_LT(cell_.count_standbys(0), 2 * cell_.count_standbys(4));
-  cell_.start_server(6);
-  cell_.run_for(5min);
-  for (const size_t index : {0, 2, 4, 6}) EXPECT_EQ(cell_.count_primaries(index), primary_count);
   expect_no_further_steps();
-}
-
-TEST_F(PlannerTest, ServerThatKeepsCrashingRegainsItsVolumesLessAndLessOften) {
-  int failover_count = 0;
-  for (int minute = 0; minute < 30; ++minute) {
-    failover_count += cell_.count_primaries(0) > 0 ? 1 : 0;
-    cell_.kill_server(0);
-    cell_.run_for(SimulatedCell::kTick);
-    cell_.start_server(0);
-    cell_.run_for(65s);
-  }
-  EXPECT_EQ(failover_count, 4);  // At once, and after 1, 4 and 16 minutes.
 }
 
 TEST(PlannerSimulationTest, SmallCopiesLeaveTheirZoneAlsoForNearlyFullDisks) {
@@ -158,9 +140,14 @@ TEST_F(PlannerTest, PlannedStopHandsNothingToAFullDisk) {
 }
 
 TEST_F(PlannerTest, PlannedStopBecomesALossAfterThirtyMinutes) {
+  const size_t primary_count = cell_.count_primaries(0);
   cell_.stop_server(0);
   cell_.run_for(30min + 15s);
   EXPECT_EQ(count_copies(0), 0);
+  cell_.run_for(2min);
+  cell_.start_server(0);
+  cell_.run_for(5min);
+  EXPECT_EQ(cell_.count_primaries(0), primary_count);
 }
 
 TEST_F(PlannerTest, SlowDiskOrLinkLosesItsCopies) {

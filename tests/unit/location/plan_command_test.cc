@@ -58,7 +58,7 @@ TEST_F(PlanCommandTest, HandoverFailsWhenTheStandbyIsEvicted) {
   EXPECT_TRUE(database_.ended_jobs.find(job_id)->has_error());
 }
 
-TEST_F(PlanCommandTest, WithoutThePolicyOnlyAPlannedStopMakesAServerTheHome) {
+TEST_F(PlanCommandTest, OnlyAPlannedStopMakesAServerTheHome) {
   propose_change("PROMOTE");
   EXPECT_EQ(get_entry(1).home_server(), "");
   synchronize_standby(/*store_id=*/1);
