@@ -57,8 +57,9 @@ I rejected detecting a link's lost bandwidth by saturation at a low load. Expens
 | Finder | Fault | Change |
 |---|---|---|
 | The first run on 12 servers | 16,422 volumes of 100 KB stayed in one zone: moves stopped at 90% of a disk, and rebuilds did not | One rule for both. `status` names the full servers |
-| The same | After the zone's return, its servers had 1,500 primaries each, and the others 12,000 | Under the policy, a failed server gets its volumes back. A crash with a quick restart causes a failover but no silence, so the delay comes from a replicated record of failovers |
+| The same | After the zone's return, its servers had 1,500 primaries each, and the others 12,000 | A failed server got its volumes back by handovers, after a delay that grew with each failure. I took that out again: see below |
 | The same | The database's thread wrote 13,820 audit lines for proposals | They are no longer audited |
+| The second run on 12 servers | A server was destroyed while it was getting its volumes back. Seven had just been handed over, and their former primaries had not caught up, so they were unavailable. `status` did not name them | Volumes return only after a planned stop (`alternatives/return-after-failover.patch`). The sync site reports such volumes |
 | The independent test of protection | A planned stop handed volumes to a full disk, and their writes failed | The takeover's own rule for space applies |
 | The same | A removed volume's standby was not rebuilt. A volume with a job was not handed over, and paused for 6.2 s | Removed volumes count. The stop cancels the job |
 | The same | The first server of a zone to boot got all standbys | Moves wait two minutes for the others, and standbys return to their home server |
@@ -74,6 +75,7 @@ Nothing can stop the lost members from forming their own majority if they do sta
 
 ## What stands in the way
 
+- A handover, and the switch to a next standby, leave one current copy until a catch-up has ended. I had counted both as losing nothing. Committing the former primary as in sync would close the first window, and allow the return after a failure: in the second run, it had restored the primaries of a whole zone.
 - A handover pauses a mount's writes until the kernel's cached names have expired: 1.09 s with the mount's entry timeout of 1 s, and 0.59 s with 500 ms.
 - `add-standby` with another server still replaces a standby at once. The planner cancels a next standby that it has no reason for, so that needs a mark for the operator's choice.
 - The planner moves no volume without a standby, also not off a slow or full disk.

@@ -101,7 +101,7 @@ groups:
         annotations:
           summary: "{{ $value }} volumes have both copies in one zone"
       - alert: CellfsCopiesMissing
-        expr: cellfs_unprotected_volumes{reason=~"no_standby|silent_replica"} > 0
+        expr: cellfs_unprotected_volumes{reason=~"no_standby|silent_replica|primary_down"} > 0
         for: 10m
         labels: {severity: warning}
         annotations:

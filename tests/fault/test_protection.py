@@ -82,14 +82,14 @@ def test_restart_of_all_servers_fails_no_write_and_moves_no_copy(start_cell, tmp
     cell.run("volume", "default-standby", "on")
     names = [cell.create_volume("--server", f"file-{index}") for index in range(3)]
     cell.run("status", "--wait")
-    servers = [list_servers(cell, name) for name in names]
+    servers = [set(list_servers(cell, name)) for name in names]
     pids = {node: cell.get_pid(node) for node in cell.get_nodes()}
     with write_continuously(cell, f"{names[0]}:/directory") as files:
         rows = cell.run_json("server", "restart", "--all")
     assert [row["node"].split("-")[0] for row in rows] == ["location"] * 3 + ["file"] * 3
     assert all(cell.get_pid(node) != pid for node, pid in pids.items())
     assert get_tree(cell, f"{names[0]}:/directory", tmp_path / "copy") == files
-    wait_until(lambda: [list_servers(cell, name) for name in names] == servers, timeout_s=180)
+    assert [set(list_servers(cell, name)) for name in names] == servers
 
 
 def test_restart_of_all_servers_refuses_a_cell_that_is_not_protected(start_cell):
@@ -108,3 +108,14 @@ def test_standby_of_a_removed_volume_is_rebuilt(start_cell):
     wait_until(lambda: count_stored_copies(cell, "file-0") == 2)  # With the root volume.
     wait_until(lambda: [volume["standby_state"] for volume in
                         cell.run_json("volume", "list", "--removed")] == ["in_sync"])
+
+
+def test_status_names_a_volume_whose_only_current_copy_is_down(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    for node in ("file-0", "file-2"):
+        cell.kill_node(node)
+    wait_until(lambda: not show_volume(cell, name)["standby"]["is_in_sync"])
+    cell.kill_node("file-1")
+    wait_until(lambda: any("cannot take over" in problem and name in problem
+                           for problem in list_problems(cell)))

@@ -124,24 +124,27 @@ const std::vector<AssessedVolume>& DeviationIndex::list_deviations(const Databas
   return volumes_;
 }
 
+void add_to_sample(const Database& database, const AssessedVolume& volume,
+                   pb::VolumeSample& sample) {
+  sample.set_count(sample.count() + 1);
+  if (sample.names_size() < kMaxSampleSize)
+    sample.add_names(database.volumes.find_by_id(volume.id)->name());
+}
+
 pb::ProtectionStatus summarize_protection(const Database& database,
                                           const std::vector<AssessedVolume>& volumes) {
   pb::ProtectionStatus status;
   status.set_enforces_standbys(database.counters.enforces_standbys());
   for (const AssessedVolume& volume : volumes) {
-    const auto add_to_sample = [&](pb::VolumeSample* sample) {
-      sample->set_count(sample->count() + 1);
-      if (sample->names_size() < kMaxSampleSize)
-        sample->add_names(database.volumes.find_by_id(volume.id)->name());
-    };
+    const auto add_to = [&](pb::VolumeSample* sample) { add_to_sample(database, volume, *sample); };
     const Assessment& assessment = volume.assessment;
-    if (assessment.lacks_standby) add_to_sample(status.mutable_without_standby());
-    if (assessment.is_out_of_sync) add_to_sample(status.mutable_out_of_sync());
-    if (assessment.is_in_one_zone) add_to_sample(status.mutable_in_one_zone());
+    if (assessment.lacks_standby) add_to(status.mutable_without_standby());
+    if (assessment.is_out_of_sync) add_to(status.mutable_out_of_sync());
+    if (assessment.is_in_one_zone) add_to(status.mutable_in_one_zone());
     if (assessment.has_slow_primary || assessment.has_slow_standby)
-      add_to_sample(status.mutable_on_slow_hardware());
-    if (assessment.has_silent_replica) add_to_sample(status.mutable_with_lost_replica());
-    if (assessment.is_away_from_home) add_to_sample(status.mutable_away_from_home());
+      add_to(status.mutable_on_slow_hardware());
+    if (assessment.has_silent_replica) add_to(status.mutable_with_lost_replica());
+    if (assessment.is_away_from_home) add_to(status.mutable_away_from_home());
   }
   return status;
 }

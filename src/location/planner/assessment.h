@@ -65,6 +65,8 @@ class DeviationIndex {
   uint64_t generation_ = 0;
 };
 
+void add_to_sample(const Database& database, const AssessedVolume& volume,
+                   pb::VolumeSample& sample);
 pb::ProtectionStatus summarize_protection(const Database& database,
                                           const std::vector<AssessedVolume>& volumes);
 

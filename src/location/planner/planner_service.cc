@@ -77,8 +77,7 @@ Plan PlannerService::plan_round() {
   const Database& database = replica_.get_database();
   const CellView cell = observe_cell();
   const std::vector<AssessedVolume>& volumes = deviations_.list_deviations(database, cell);
-  pb::ServerStatus status =
-      describe_protection(database, cell, summarize_protection(database, volumes));
+  pb::ServerStatus status = describe_protection(database, cell, volumes);
   add_metric(status, "cellfs_planner_steps_total", step_count_);
   publish_status(std::move(status));
   return plan_steps(database, cell, volumes, history_, Clock::now());

@@ -18,6 +18,19 @@ void add_volumes(pb::ServerStatus& status, const pb::VolumeSample& sample, std::
               std::move(remedy));
 }
 
+// Their own server cannot report them.
+pb::VolumeSample sample_unavailable_volumes(const Database& database, const CellView& cell,
+                                            const std::vector<AssessedVolume>& volumes) {
+  pb::VolumeSample sample;
+  for (const AssessedVolume& volume : volumes) {
+    if (volume.assessment.is_out_of_sync &&
+        cell.get_server(volume.primary_index).state <= ServerState::kSilent) {
+      add_to_sample(database, volume, sample);
+    }
+  }
+  return sample;
+}
+
 void add_full_servers(pb::ServerStatus& status, const CellView& cell) {
   std::vector<std::string_view> names;
   for (const ServerView& server : cell.get_servers()) {
@@ -53,8 +66,14 @@ void add_slow_hardware(pb::ServerStatus& status, const Database& database) {
 }  // namespace
 
 pb::ServerStatus describe_protection(const Database& database, const CellView& cell,
-                                     const pb::ProtectionStatus& protection) {
+                                     const std::vector<AssessedVolume>& volumes) {
+  const pb::ProtectionStatus protection = summarize_protection(database, volumes);
   pb::ServerStatus status;
+  add_volumes(status, sample_unavailable_volumes(database, cell, volumes), "primary_down",
+              "volumes whose server is down and whose standby cannot take over",
+              "Start the server that `cellfs volume show` names. If its disk is lost, run `cellfs "
+              "partition retire`, and then `cellfs volume promote` for each, which continues from "
+              "the standby.");
   add_volumes(status, protection.without_standby(), "no_standby", "volumes without a standby",
               "They get one by themselves. If this lasts, start their server, or add a file server "
               "with free space.");

@@ -2,12 +2,12 @@
 
 #include "base/metrics.h"
 #include "location/database/database.h"
-#include "location/planner/cell_view.h"
+#include "location/planner/assessment.h"
 
 namespace cellfs::location {
 
 // The sync site's metrics and problems about unprotected volumes and slow hardware.
 pb::ServerStatus describe_protection(const Database& database, const CellView& cell,
-                                     const pb::ProtectionStatus& protection);
+                                     const std::vector<AssessedVolume>& volumes);
 
 }  // namespace cellfs::location
