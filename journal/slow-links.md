@@ -50,8 +50,8 @@ A client learns that a server is busy only from an answer, and an idle one has h
 | Case | Limit | Now |
 |---|---|---|
 | Idle clients call at once, at 150,000 packets a second | A call and its answer are 4 packets: 7,500 clients in 200 ms | 6,000 with one call each (155 ms). With several, 1,800 (174 ms), since a second call and a demand follow before the answer |
-| 2,000 clients ignore their credit and send 60 KB each | 120 MB are 1 s of a gigabit link. TCP's initial windows alone are 29 MB, or 230 ms | An assumption |
-| A link of 1 Mbit/s | The first calls of 100 clients and their answers take 150 ms | An assumption |
+| 2,000 clients ignore their credit and send 60 KB each | 120 MB are 1 s of a gigabit link. TCP's initial windows alone are 29 MB, or 230 ms | A known violation |
+| A link of 1 Mbit/s | The first calls of 100 clients and their answers take 150 ms | A known violation |
 
 Two expected failures, of 9,000 clients on the packet-limited link and of clients that ignore credit, were therefore deleted and not fixed. `IdleClientsCallAtOnce` checks the stated bounds instead.
 One speculative call for each connection would come closer to 7,500, and cost every light user with two concurrent calls a round trip. It was not built.
@@ -64,3 +64,6 @@ A lost trial costs at most two replies in 10 minutes. `test_read_leaves_a_copy_w
 
 The run of a zone failure had reads of releases of 10.7 s. Two volumes had all copies in that zone, so their readers waited 7.5 s for the takeover of the read-write volume,
 and then for their next lookup, 4 s apart. While all copies are silent, they now look twice a second. That change has no test or measurement of its own.
+
+The first version of this change deleted two expected failures, and stated these cases as assumptions of P5. The second reader restored both tests and the known violations:
+the arithmetic does not cover the test's 9,000 clients, whose calls are spread over time, and a weaker promise is no fix.

@@ -1,4 +1,6 @@
-// P5 after bursts and on slow links. docs/internals/guarantees.md has its assumptions.
+// P5 after bursts and on slow links. docs/internals/guarantees.md lists the known violations.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/rpc/overload_model.h"
 #include "support/testing.h"
 
@@ -25,12 +27,24 @@ ClientGroupModel make_readers(int client_count) {
           .reply_bytes = kMiB};
 }
 
-void check_first_responses(const LinkModel& link, std::vector<ClientGroupModel> groups,
-                           Duration duration) {
+Duration find_max_first_response(const LinkModel& link, std::vector<ClientGroupModel> groups,
+                                 Duration duration) {
   groups.insert(groups.begin(), kLightUsers);
   const std::vector<GroupResult> results = simulate_overload(link, groups, duration);
   EXPECT_GT(results[0].calls_per_second, 0);
-  for (const GroupResult& result : results) EXPECT_LT(result.max_first_response, 200ms);
+  return std::ranges::max(results, {}, &GroupResult::max_first_response).max_first_response;
+}
+
+void check_first_responses(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
+                           Duration duration) {
+  EXPECT_LT(find_max_first_response(link, groups, duration), 200ms);
+}
+
+// An expected failure, which fails once P5 holds.
+void check_known_violation(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
+                           Duration duration) {
+  const Duration max_first_response = find_max_first_response(link, groups, duration);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_first_response, 200ms), "max_first_response");
 }
 
 TEST(FirstResponseTest, IdleClientsWriteAtOnce) {
@@ -53,7 +67,18 @@ TEST(FirstResponseTest, ReadersFillASlowLink) {
   }
 }
 
-// The documented bounds of the traffic that no server can withhold.
+TEST(FirstResponseKnownIssueTest, ThousandsOfIdleClientsCallAtOnce) {
+  check_known_violation({.packets_per_second = 150'000},
+                        {{.client_count = 9000, .calls_per_second = 110'000}}, 1s);
+}
+
+TEST(FirstResponseKnownIssueTest, WritersIgnoreCredits) {
+  ClientGroupModel writers = make_write_burst(2000);
+  writers.ignores_credits = true;
+  check_known_violation(kGigabit, {writers}, 1500ms);
+}
+
+// The documented sizes up to which P5 holds for traffic that needs no grant.
 TEST(FirstResponseTest, IdleClientsCallAtOnce) {
   const auto make_burst = [](int client_count, size_t call_count, size_t request_bytes) {
     return ClientGroupModel{.client_count = client_count,
