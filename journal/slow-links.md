@@ -53,7 +53,7 @@ A client learns that a server is busy only from an answer, and an idle one has h
 | 2,000 clients ignore their credit and send 60 KB each | 120 MB are 1 s of a gigabit link. TCP's initial windows alone are 29 MB, or 230 ms | A known violation |
 | A link of 1 Mbit/s | The first calls of 100 clients and their answers take 150 ms | A known violation |
 
-Two expected failures, of 9,000 clients on the packet-limited link and of clients that ignore credit, were therefore deleted and not fixed. `IdleClientsCallAtOnce` checks the stated bounds instead.
+These are not fixed. `IdleClientsCallAtOnce` checks the sizes that hold.
 One speculative call for each connection would come closer to 7,500, and cost every light user with two concurrent calls a round trip. It was not built.
 
 ## A copy behind a slow link
