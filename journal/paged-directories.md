@@ -26,6 +26,10 @@ The beginning grows by 65,536 entries at once after the first 1,024. With small 
 
 `volume list` prints 4,000 entries at a time, and asks the file servers only about those.
 
+## Results
+
+With 5 million entries on tmpfs and a change before each of 8 listings, the first entry took 7 to 22 ms, and the 8 open handles added 2 MiB. That is one run on busy CPUs, with a warm server.
+
 ## What stands in the way
 
 Directories beyond the budget are no longer cached by listing them, so each listing asks the server. The search for a moved directory's new name, and the `file` commands, still list whole directories.
