@@ -31,7 +31,7 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
     for file_name in ("frozen", "live"):
         cell.write_file(f"{name}:/{file_name}", b"")
     frozen, live, contender = (start_mount(cell, name) for _ in range(3))
-    servers = itertools.cycle(["file-1", "file-0"] if has_standby else ["file-1", "file-2", "file-0"])
+    servers = itertools.cycle(["file-1", *([] if has_standby else ["file-2"]), "file-0"])
 
     def is_free(file_name):
         with (contender.path / file_name).open() as file:

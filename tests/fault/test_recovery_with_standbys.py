@@ -7,7 +7,9 @@ import time
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, wait_until
+from support.cell import BIN_DIRECTORY, poll_until, wait_until
+from support.faulty_disk import FaultyDisk
+from support.known_issues import check_known_issue
 from support.volumes import (lose_database, replace_disk, retire_server, show_volume, wait_for_jobs,
                              wait_for_standby)
 
@@ -166,6 +168,27 @@ def fail_over_with_unmirrored_commits(cell, name):
                description="unmirrored commits on file-1")
     cell.start_node("file-2")
     wait_until(lambda: show_volume(cell, name)["server"] == "file-2")
+
+
+@pytest.mark.known_issue("a rebooted standby cannot tell unacknowledged commits from lost ones",
+                         is_race=True)
+def test_volume_stays_online_if_its_standby_reboots_during_the_promotion(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    disk = FaultyDisk(cell, tmp_path, "file-2")
+    name = create_paired_volume(cell, tmp_path / "repository")
+    wait_until(lambda: try_store_unmirrored_commits(cell, name), timeout_s=30)
+    disk.restart_server()
+    disk.write_settings(is_stuck=1)  # Blocks the commit of the activation.
+    poll_until(lambda: show_volume(cell, name)["server"] == "file-2", timeout_s=5)
+    cell.pause_node("file-2")
+    disk.kill_server()
+    for path in (cell.directory / "nodes/file-2/run").glob("*position*"):
+        path.unlink()  # As a reboot does.
+    disk.restart_server()
+    cell.start_node("file-1")
+    result = cell.run("file", "get", f"{name}:/file", "-", "--timeout", 10, status=None)
+    with check_known_issue():
+        assert result.stdout == b"after the backup", result.stderr
 
 
 @pytest.mark.parametrize("command", ["promote", "restore-server"])

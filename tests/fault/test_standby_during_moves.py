@@ -14,6 +14,7 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.known_issues import check_known_issue
 from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
                              show_volume, wait_for_jobs, wait_for_standby)
@@ -308,6 +309,20 @@ def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
     with firewall.drop_packets("file-0"):
         cell.run("volume", "move", name, "file-1")
         assert "named" in list_snapshot_names(cell, name)
+
+
+@pytest.mark.known_issue("the former primary is out of sync until it has caught up")
+def test_volume_outlasts_the_loss_of_its_server_just_after_a_handover(client_network, cell):
+    firewall = NodeFirewall(cell, "file-1")
+    name = create_volume_with_standby(cell, "file-0", "file-1")
+    cell.write_file(f"{name}:/file", b"contents")
+    wait_for_standby(cell, name)
+    with firewall.drop_packets("file-0"):  # Holds the catch-up.
+        cell.run("volume", "move", name, "file-1")
+        cell.kill_node("file-1")
+    result = cell.run("file", "get", f"{name}:/file", "-", "--timeout", 5, status=None)
+    with check_known_issue():
+        assert result.stdout == b"contents", result.stderr
 
 
 def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
