@@ -169,8 +169,9 @@ class Benchmark(BenchCell):
               f", peak garbage {max(sample.get_garbage_bytes() for sample in samples) / MIB:.0f}, "
               f"peak memory {get_peak('process_resident_memory_bytes') / MIB:.0f}, "
               f"written {written_bytes // MIB}; CPU {cpu_s:.0f} s; peak lag of checkpoints "
-              f"{get_peak('cellfs_partition_checkpoint_lag'):.1f} and compactions "
-              f"{get_peak('cellfs_partition_compaction_lag'):.1f}")
+              f"{get_peak('cellfs_partition_checkpoint_lag'):.1f}, compactions "
+              f"{get_peak('cellfs_partition_compaction_lag'):.1f} and the cleaner "
+              f"{get_peak('cellfs_partition_cleaning_lag'):.1f}")
         if file_count := added_directory_count * FILES_PER_DIRECTORY:
             print(f"  for each create: {written_bytes // file_count} bytes written, "
                   f"{cpu_s * 1e6 / file_count:.0f} us of CPU")

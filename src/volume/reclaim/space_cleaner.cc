@@ -22,6 +22,11 @@ double get_live_fraction(const store::SegmentUsage& segment) {
   return static_cast<double>(segment.live_bytes) / static_cast<double>(segment.size + 1);
 }
 
+bool has_excess_garbage(const store::SegmentUsage& segment) {
+  return segment.get_garbage_bytes() >
+         segment.live_bytes / static_cast<int64_t>(kLiveBytesPerGarbageByte);
+}
+
 }  // namespace
 
 void SpaceCleaner::start() {
@@ -79,6 +84,9 @@ Result<bool> SpaceCleaner::run_cleaning_step() {
     const bool is_space_short = space.needs_cleaning();
     if (!is_nearly_empty) {
       if (!is_space_short && !exceeds_garbage(kLiveBytesPerGarbageByte, 0)) return false;
+      // The excess is then in the open segments. Copying small blobs would only add to it.
+      if (!is_space_short && !candidates_.empty() && !has_excess_garbage(candidates_.back()))
+        candidates_.clear();
       if (should_close_segments()) {
         TRY(store_.close_segments());
         candidates_.clear();
