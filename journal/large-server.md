@@ -33,7 +33,7 @@ It fell behind three times, each for another reason.
 | Throttled creates fell to 8,000 a second | Beside a light user, it waited 65% of the time for the paced read rate, as it read the whole log back | It remembers the blobs of the newest segments, and copies them from the cache. The cleaning lag was 0 in the next, quiet run |
 
 It also did too much. The garbage of the open log counted as excess, so it cleaned nearly full segments, and each copy of 48 bytes logged more than it freed. It then took half a CPU
-for minutes, and 72% of the time of the snapshot deletions that share its mutex. It now leaves a segment with less than a sixth of garbage unless space is short.
+for minutes, and 72% of the time of the snapshot deletions that share its mutex. It now leaves a segment with less than a sixth of garbage unless space is short. All figures precede that change.
 
 ## A disk that is 85% full
 
@@ -61,4 +61,5 @@ By reading, each cleaning also listed all segments; one list now serves up to 1/
 - **40,000 creates a second beside a light user.** The quiet run at 70 million had 28 to 219 calls in the disk's queue, no throttling, and a paced write rate at its floor of 64 MB/s, since the other users of the disk delay its syncs. Without a
   light user, the fill to 64 million had minutes from 7,600 to 58,800, which followed the machine's load. It needs a run on a disk of its own. Next would be the tables' 1 KB for each create.
 - **Snapshot deletion is slow beside the cleaner and the check.** It looks up each changed key, shares the partition's history mutex with the cleaner, and shares the CPU budget with the check's threads. A mutex for each volume would remove the first wait.
+  Deleting the snapshots that preceded 9 million changes took 15 minutes across two restarts, of which its thread ran for under two.
 - **An incremental dump costs about 30 µs for each changed file,** against 4.5 µs for each file of a full one, because it looks each node up in both snapshots.
