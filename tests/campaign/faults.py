@@ -10,7 +10,7 @@ import tempfile
 import time
 
 from campaign.mount import Mount
-from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, SERVERS
+from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, SERVERS, ZONES, ZONES_BY_NODE
 from support.cell import wait_until
 
 LEASE_S = 5
@@ -80,6 +80,24 @@ def restart_server(testbed, host, generator):
 
 
 @contextlib.contextmanager
+def restart_all_servers(testbed, host, generator):
+    """Other faults make the command stop early."""
+    with testbed.start_on_host(host, "server", "restart", "--all", "--timeout", 20):
+        yield
+
+
+@contextlib.contextmanager
+def shut_down_node(testbed, host, generator):
+    """A planned stop, and sometimes a reboot."""
+    testbed.supervisors[host].terminate()
+    testbed.supervisors.pop(host).wait()
+    if generator.random() < 0.3:
+        testbed.clear_runtime_directory(host)
+    yield
+    testbed.power_on(host)
+
+
+@contextlib.contextmanager
 def end_supervisor(testbed, host, generator):
     """Whatever still runs at the end is killed, as by systemd after its timeout."""
     testbed.supervisors[host].send_signal(generator.choice([signal.SIGTERM] * 3 + [signal.SIGKILL]))
@@ -119,6 +137,12 @@ def cut_power_at_directory_change(testbed, host, generator):
 
 def isolate_host(testbed, host, generator):
     return testbed.network.drop_packets(list_cut_links([host]))
+
+
+def isolate_zone(testbed, host, generator):
+    """Sometimes one client is in that zone."""
+    side = ZONES[ZONES_BY_NODE[host]] + generator.choice([[], CLIENTS[1:2]])
+    return testbed.network.drop_packets(list_cut_links(side))
 
 
 def isolate_from_servers(testbed, host, generator):

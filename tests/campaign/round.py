@@ -54,7 +54,7 @@ def compare_errors_with_faults(findings, scheduler):
 
 def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
-    testbed = Testbed(options.directory / "cell", scenario.partitions)
+    testbed = Testbed(options.directory / "cell", scenario.partitions, scenario.has_zones)
     if scenario.has_standbys:
         testbed.run("volume", "default-standby", "on")
     load = Load(testbed, scenario, options)
@@ -77,6 +77,8 @@ def run_scenario(options, findings):
 
     try:
         recovery.wait_for_recovery(testbed)
+        if scenario.has_zones:
+            testbed.run("status", "--wait")  # Every volume has two copies in two zones.
         if "--lost-server" not in scenario.load_options:
             recovery.check_volumes(testbed)
     finally:

@@ -23,7 +23,7 @@ from campaign.actors.space import SpaceActor, accept_full_disk_errors
 from campaign.actors.tools import StrictToolActor, ToolActor
 from campaign.actors.trees import TreeActor
 from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
-from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, LOCATION_SERVERS, SERVERS
+from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, LOCATION_SERVERS, SERVERS, ZONES
 
 LOST_SERVER = FILE_SERVERS[-1]
 WHOLE_ROUND_S = (1e6, 1e6)
@@ -48,6 +48,7 @@ class Scenario:
     # The load outlasts the faults. Its verification restores dumps, which needs every server.
     load_extension_s: int = 3
     has_standbys: bool = False  # For the volumes of the load and of the actors.
+    has_zones: bool = False
 
 
 def check_failover(result, findings):
@@ -227,5 +228,20 @@ SCENARIOS["standby_lost_disks"] = Scenario([
     FaultSequence(faults.CRASH_FAULTS, [SYNC_SITE], (0.1, 3), (1, 4)),
 ], actors=(), load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER),
     has_standbys=True)
+SCENARIOS["planned_stops"] = Scenario([
+    FaultSequence([faults.shut_down_node, faults.restart_server, faults.end_supervisor],
+                  FILE_SERVERS, (0.02, 2), (0.5, 3)),
+    FaultSequence([faults.restart_all_servers], CLIENTS[:1], (1, 1), (2, 8)),
+    FaultSequence([faults.crash_server, faults.stop_server, faults.drop_replies], SERVERS,
+                  (0.1, 3), (2, 8)),
+    FaultSequence([faults.isolate_host, faults.stop_mounts], CLIENTS[1:], (0.5, 6), (2, 8)),
+], actors=(*DESCRIPTOR_ACTORS, AppendActor, MountActor, TreeActor), has_standbys=True,
+    has_zones=True)
+SCENARIOS["zone_outages"] = Scenario([
+    FaultSequence([faults.isolate_zone], FILE_SERVERS, (9, 13), (2, 8)),
+    FaultSequence([faults.cut_power], ZONES["south"], (1, 12), (8, 25), len(ZONES["south"])),
+    FaultSequence([faults.shut_down_node, *faults.CRASH_FAULTS], ZONES["north"], (0.1, 2), (3, 9)),
+], actors=(MountActor, TreeActor, ReleaseMountActor, SnapshotActor, AppendActor),
+    has_standbys=True, has_zones=True)
 SCENARIOS["retry_storm"] = dataclasses.replace(SCENARIOS["hardest_case"],
                                                workloads=("shared", "retry_storm"))

@@ -17,6 +17,9 @@ LOCATION_SERVERS = [f"location-{index}" for index in range(5)]
 SERVERS = FILE_SERVERS + LOCATION_SERVERS
 CLIENTS = [f"client-{index}" for index in range(3)]
 HOSTS = SERVERS + CLIENTS
+ZONES = {"north": FILE_SERVERS[:2] + LOCATION_SERVERS[:2],
+         "south": FILE_SERVERS[2:] + LOCATION_SERVERS[2:4], "third-site": LOCATION_SERVERS[4:]}
+ZONES_BY_NODE = {node: zone for zone, nodes in ZONES.items() for node in nodes}
 FILE_SERVER_SECTION = """file_server = {{ data_directories = {}, thread_count = 2, \
 cache_size = "16M", allow_damage_injection = true }}"""
 LOCATION_SERVER_SECTION = 'location_server = { data_directory = "data" }'
@@ -34,8 +37,9 @@ def list_thread_states(pid):
 class Testbed(Cell):
     """Needs private network, mount and PID namespaces, whose end cleans up everything."""
 
-    def __init__(self, directory, partitions):
+    def __init__(self, directory, partitions, has_zones=False):
         super().__init__(directory)
+        self.has_zones = has_zones
         self.file_server_section = FILE_SERVER_SECTION.format(list(partitions))
         self.network = Network()
         self.supervisors = {}
@@ -62,6 +66,7 @@ class Testbed(Cell):
             [[nodes]]
             name = "{node}"
             host = "{self.network.addresses[node]}"
+            {f'zone = "{ZONES_BY_NODE[node]}"' if self.has_zones else ""}
             runtime_directory = "run"
             supervisor = {{ log_directory = "log" }}
             {self.file_server_section if node in FILE_SERVERS else LOCATION_SERVER_SECTION}
