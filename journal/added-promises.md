@@ -142,3 +142,26 @@ They wrote none of it. The lists say what to test, not what was checked: [Guaran
 | A later backup of the same day keeps that night's snapshot and dump. | jobs.md |
 | One damaged commit or sector in the log loses nothing, and both copies of each table are verified every 6 hours. | storage.md |
 | `server drain` never drops a release's only copy, and `status` reports a release that no copy has. | CHANGELOG.md |
+
+## Protection, added in 0.6.0
+
+The independent test of protection listed these. They replace the rows above on rebuilds after 30 s and on `default-standby`.
+
+| Promise | Page |
+|---|---|
+| A cell from `cell init` with two or more file servers gives every volume a standby, unless the inventory declines. `default-standby on` covers existing volumes, and `remove-standby` exempts one. | protection.md |
+| `status --wait` succeeds only when every volume has its copies, in two zones if the file servers span several. | protection.md |
+| The sync site changes only what loses nothing, and never restores from a backup. | protection.md |
+| Rebuilds begin within 15 s of a server's silence, and at once if it returns with an empty disk. A returning server gets back the standbys that are not finished. | protection.md |
+| With the policy on, read-only copies on a lost server are replaced. | protection.md |
+| A standby leaves its volume's zone, a draining server, slow hardware, and a disk that stays over 90% full. It stays in sync until its successor has a copy, and the catch-up usually takes under a second. | protection.md |
+| A rebuild fills a disk to at most 90%, or to 98% with very small volumes. | protection.md |
+| A planned stop hands each volume to its in-sync standby, unless that is on a full disk, and starts no rebuild for 30 minutes. The server gets the volumes back. | protection.md |
+| Open files and locks survive a handover, and a dead client's lock is not prolonged by one. | protection.md, standby.md |
+| With the policy on, a failed server or zone gets its volumes back, a minute after the failover at the earliest, and later after each further one. | protection.md |
+| `server restart --all` restarts one node at a time, location servers first, and continues only while the cell is protected. Programs see only short pauses. | protection.md, upgrade.md |
+| A cell upgrades from 0.5.0 one node at a time. | upgrade.md |
+| A disk or link that is ten times slower than its peers loses its copies, gets no new ones, and is reported. An overloaded server is not slow. | protection.md |
+| `cell init` and `status` warn if one zone holds half of the location servers or more. | protection.md |
+| `zone retire` refuses while a node of the zone runs, and otherwise leaves a healthy cell or names the volumes that need a restore. No client keeps cached data that only the lost zone had. | recovery.md |
+| A standby does not take over from a primary that has been down since a location server's machine rebooted. | standby.md |
