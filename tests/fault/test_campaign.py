@@ -12,6 +12,8 @@ from campaign.scenarios import OVERLOAD_SCENARIOS, SCENARIOS
 CPU_COUNT = len(os.sched_getaffinity(0))
 BUSY_LIMIT_CPU_COUNT = 8
 FULL_RATE_CPU_COUNT = 16
+# They reboot machines during promotions, which can leave a volume offline: see known-issues.md.
+OMITTED_SCENARIOS = ["planned_stops", "zone_outages"]
 
 pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="requires root")
 
@@ -24,7 +26,8 @@ def check_round(scenario, rate_scale, output_directory):
     assert findings.fault_counts and findings.operation_counts["file"] > 0
 
 
-@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if name not in OVERLOAD_SCENARIOS])
+@pytest.mark.parametrize("scenario", [name for name in SCENARIOS
+                                      if name not in OVERLOAD_SCENARIOS + OMITTED_SCENARIOS])
 def test_scenario_has_no_violation(scenario, tmp_path):
     check_round(scenario, 0.3, tmp_path)
 

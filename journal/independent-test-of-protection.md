@@ -1,0 +1,45 @@
+# The independent test of protection
+
+A tester who wrote none of the code read the [volume controller](volume-controller.md), the planner, the shipping of commits and the new rollback rules for unlucky
+orders of events. It forced those orders on the real programs, and then recorded clients under random faults. [The promises](added-promises.md#protection-added-in-060) are listed separately.
+
+## Found
+
+| Bug | Found by | Outcome |
+|---|---|---|
+| After `zone retire` of a zone with the majority, a mount read a lost file's contents under a new file's name. A lost eviction and a lost takeover both caused it | Reading, then forced | [Fixed](bugs/zone-retirement-reuses-cached-versions.md) |
+| A file server crashed when it resumed after both copies had been rebuilt elsewhere, if it was the server's first process. 0.5.0 has the same code | `zone_outages`, in 7 of 9 rounds with seed 1 | Fixed; `test_protection.py` forces it |
+| A planned stop handed a volume to a standby on a full disk, and writes failed with `ENOSPC`. 0.5.0 waited for the primary | Reading, then forced | Fixed in the planner |
+| The standby of a removed volume was never rebuilt. The same test passes on 0.5.0 | Reading, then forced | Fixed in the planner |
+| A volume with a running move was not handed over at a planned stop: a write waited 6.2 s | Reading, then forced | Fixed in the planner: 0.15 s |
+| After a switch to the next standby, a large volume's catch-up waited behind other volumes' full copies, with one current copy | Reading. The attempt to hold 24 fills failed, because they time out after 5 s | Fixed in the controller |
+| A delayed listing of the servers could mark a peer as stopping, and so block every fill to it | Reading; not forced | Fixed in the controller |
+| The first server of a returning zone got all of that zone's standbys | Reading; not forced | Fixed in the planner |
+
+Missed: the tester read that a handover leaves one current copy until the former primary has caught up, and took it for documented behavior. A run on a cluster
+then destroyed a server during the planner's own handovers to it, and seven volumes needed `volume promote`. Volumes now return only after a planned stop. A window that is acceptable for an operator's move is not for thousands of automatic ones.
+
+The crash needed an outage of over 8 s of a server that had never restarted. Longer rounds hid it, because they restart every server early.
+
+## Tried without a finding
+
+- Truncations of files with 6,000 extents, rewritten at once and across a snapshot, then a failover: between two servers of this release, and with 0.5.0 as the primary or as the standby. Contents and usage were equal.
+- Four runs of `server restart --all` beside loops of `backup run`, `check run`, `volume release` and `file get`, twice: no command failed.
+  With read-only copies, `check run` exits with 3 while one of their servers restarts, as documented.
+- By reading: a retried run of commits on another lane, the order of heavy and light completions of one volume, a mutation that runs after its mirror was detached,
+  leases inherited over two handovers, and cycles between the planner's rules for zones, full disks, slow disks and home servers.
+
+## The record
+
+The [fault campaign](../docs/internals/fault-campaign.md) recorded and checked the clients, with the policy on and three zones, at `--rate-scale 0.3` on a machine whose CPUs were oversubscribed
+three to four times. So the rounds show nothing about latency. Mounts kept open files, mappings and every kind of lock, except in `zone_outages` and the heavy handovers, which use fewer actors.
+Each round ended with `status --wait` and `check run`. `planned_stops` and `zone_outages` are in the campaign; [a patch](alternatives/protection-scenarios.patch) has the others.
+
+RECORD
+
+## Not checked
+
+- Sanitizer builds, separate machines, and cells with more than about 30 volumes under faults.
+- Slow links, the 30 minutes of a planned stop, the probation times, and the relief of a full disk: only the planner's simulation covers them.
+- The return of a diverged member's records, beyond reading it.
+- A restore that only a retired zone had committed: the survivor's new incarnation then has the same number as the lost one.
