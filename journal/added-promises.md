@@ -157,7 +157,7 @@ The independent test of protection listed these. They replace the rows above on 
 | A standby leaves its volume's zone, a draining server, slow hardware, and a disk that stays over 90% full. It stays in sync until its successor has a copy, and the catch-up usually takes under a second. | protection.md |
 | A rebuild fills a disk to at most 90%, or to 98% with very small volumes. | protection.md |
 | A planned stop hands each volume to its in-sync standby, unless that is on a full disk, and starts no rebuild for 30 minutes. The server gets the volumes back. | protection.md |
-| `status` names the volumes whose only current copy is on a server that is down. | protection.md |
+| `status` names the volumes whose only current copy is on a server that is down. | monitoring.md |
 | Open files and locks survive a handover, and a dead client's lock is not prolonged by one. | protection.md, standby.md |
 | `server restart --all` restarts one node at a time, location servers first, and continues only while the cell is protected. Programs see only short pauses. | protection.md, upgrade.md |
 | A cell upgrades from 0.5.0 one node at a time. | upgrade.md |

@@ -17,9 +17,11 @@ orders of events. It forced those orders on the real programs, and then recorded
 | The first server of a returning zone got all of that zone's standbys | Reading; not forced | Fixed in the planner |
 
 Missed: the tester read that a handover leaves one current copy until the former primary has caught up, and took it for documented behavior. A run on a cluster
-then destroyed a server during the planner's own handovers to it, and seven volumes needed `volume promote`. Volumes now return only after a planned stop. A window that is acceptable for an operator's move is not for thousands of automatic ones.
+then destroyed a server during the planner's own handovers to it, and seven volumes needed `volume promote`. Volumes now return only after a planned stop. The window remains a known issue.
 
-The crash needed an outage of over 8 s of a server that had never restarted. Longer rounds hid it, because they restart every server early.
+The crash needed an outage of over 8 s of a server that had never restarted. The first rounds, with other seeds, did not hit it.
+
+A mount that was idle during a planned stop waited 1.05 and 1.14 s at its next call, if the stopped machine dropped packets. The target is 1 s. After the client's lookup interval was shortened, it waited 1.04 and 1.13 s, so that is not the cause.
 
 ## Tried without a finding
 
@@ -35,11 +37,28 @@ The [fault campaign](../docs/internals/fault-campaign.md) recorded and checked t
 three to four times. So the rounds show nothing about latency. Mounts kept open files, mappings and every kind of lock, except in `zone_outages` and the heavy handovers, which use fewer actors.
 Each round ended with `status --wait` and `check run`. `planned_stops` and `zone_outages` are in the campaign; [a patch](alternatives/protection-scenarios.patch) has the others.
 
-RECORD
+The last eight rounds, of 45 to 70 s each, ran on commit 8270955a, after the fixes. None had a violation.
+
+| Round | Seed | Faults | Checked operations |
+|---|---|---|---|
+| Planned stops, `restart --all`, crashes, freezes and cut-off mounts | 488996 | 59 | 528,380 |
+| The same with two file servers and one client host of 0.5.0 | 353475 | 49 | 368,967 |
+| Cut zones, and a zone's power losses | 163210 | 65 | 495,970 |
+| The same with two file servers and one client host of 0.5.0 | 123998 | 40 | 288,681 |
+| Empty and old disks after a crash or a planned stop | 592064 | 32 | 494,989 |
+| Lost majorities, beside stops, power losses and stuck disks of file servers | 622919 | 72 | 492,568 |
+| Handovers under bulk writes, connection resets and slow disks | 893445 | 90 | 272,332 |
+| A rolling upgrade of all nodes from 0.5.0, with clients of 0.5.0 | 261180 | 68 | 628,004 |
+
+The fault counts include those that actors inject into tools and mounts. Sixteen earlier rounds, on builds from before and between the fixes, had 1,366 faults and 8.4 million operations.
+Their only reports were six of the `check run` exits above, in a scenario that accepted no status but 0.
+
+With seed 1 and 20 s, both new scenarios passed 8 of 8 runs after the fix of the crash. CI still omits them: they reboot machines during promotions, and
+a [known issue](../docs/known-issues.md) can then leave a volume offline. No round here hit it.
 
 ## Not checked
 
 - Sanitizer builds, separate machines, and cells with more than about 30 volumes under faults.
-- Slow links, the 30 minutes of a planned stop, the probation times, and the relief of a full disk: only the planner's simulation covers them.
+- Slow links, the 30 minutes of a planned stop, the probation times, and the relief of a full disk.
 - The return of a diverged member's records, beyond reading it.
 - A restore that only a retired zone had committed: the survivor's new incarnation then has the same number as the lost one.
