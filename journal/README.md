@@ -27,6 +27,13 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Pacing maintenance](maintenance-pacing.md). **Superseded** by [disk-scheduler](disk-scheduler.md)
 - [Near capacity: handshakes, background work and syncs](saturation.md). **Partly superseded** by [disk-scheduler](disk-scheduler.md)
   - Alternatives: [saturation-variants](alternatives/saturation-variants.patch)
+- [What a light call waits for in a busy server](loop-stalls.md)
+  - Alternatives: [preemption-timer](alternatives/preemption-timer.patch), [loop-stall-variants](alternatives/loop-stall-variants.patch)
+- [Light commits beside heavy writers and standbys](commit-path.md)
+  - Alternatives: [unspaced-syncs](alternatives/unspaced-syncs.patch)
+- [Storms of connections, and the full link of the main job](connection-storms.md)
+  - Alternatives: [light-flow-order](alternatives/light-flow-order.patch), [link-parameters](alternatives/link-parameters.patch)
+- [Slow links, long links and slow copies](slow-links.md)
 
 ## Server speed
 
@@ -58,6 +65,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Restarts under load](restarts.md). **Extended** by [check-in](check-in.md)
   - Alternatives: [enforced-handshake-share](alternatives/enforced-handshake-share.patch), [restart-handshake-share](alternatives/restart-handshake-share.patch)
 - [Recovery after a partition](partition-recovery.md)
+- [Where the time goes in the main job at full size](where-the-time-goes.md)
 
 ## Coherence and the client
 
@@ -71,6 +79,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Copying files without a mount](file-transfer.md)
 - [Ending the hold after a crash early](check-in.md)
   - Alternatives: [openssl-records](alternatives/openssl-records.patch)
+- [A move hands its callbacks to the new server](callback-transfer.md)
+  - Alternatives: [unknown-size](alternatives/unknown-size.patch)
 
 ## The mount
 
@@ -94,6 +104,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Appends that the kernel does not announce](append-flag.md)
 - [The kernel's inode lock, instead of timers and exemptions](inode-lock.md). **Superseded** by [direct-io](direct-io.md)
 - [A mount's memory after a walk over millions of files](mount-memory.md)
+- [SQLite in WAL mode when a mount loses its locks](sqlite-recovery.md)
+- [Paging through large directories](paged-directories.md)
 
 ## Storage
 
@@ -102,6 +114,12 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Volumes as versioned nodes](volume-nodes.md)
 - [Accounting for space](space-accounting.md)
 - [Damage to the log and the tables](table-damage.md)
+- [Background work that stalls nobody](background-stalls.md)
+- [Patches in the log](log-patches.md)
+- [The large server](large-server.md)
+- [Moves between the disks of one server, and what a faulty disk costs the others](moves-between-disks.md)
+- [What a move and a fill cost](transfer-cost.md)
+  - Alternatives: [parallel-data-prefetch](alternatives/parallel-data-prefetch.patch)
 
 ## The location database, jobs and standbys
 
@@ -116,6 +134,10 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Health decides on takeovers and rebuilds](standby-health.md)
 - [Evidence of rollbacks](rollback-evidence.md)
 - [The oldest supported release](oldest-supported-release.md)
+- [One controller for each volume](volume-controller.md)
+  - Alternatives: [paced-handovers](alternatives/paced-handovers.patch)
+- [One planner on the sync site](planner.md)
+  - Alternatives: [planner-reads-entries](alternatives/planner-reads-entries.patch), [return-after-failover](alternatives/return-after-failover.patch)
 
 ## Backup and recovery
 
