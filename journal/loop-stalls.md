@@ -13,6 +13,21 @@ unless three are given. "Traced" runs have the schedule compressed to 14 s, and 
 Causes come from `perf record --switch-events` on the server's CPUs, on a busier machine: we listed every period of over 2.5 ms in which a loop was off its CPU.
 `alternatives/loop-stall-variants.patch` has the switches.
 
+## Result
+
+Three alternating runs of `bench/testbed_table.py` with the whole schedule, for all ordinary users. The new version also has other changes, to the log and to maintenance's share among them.
+
+| `campus_night` on loopback | p99 | Worst second | Heavy user, 1000/s | Maintenance, MB/s: mean / worst window | Others' slowest first response | Slowest busy reply |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 7.4 / 14.7; 3.9 / 12.0; 3.7 / 11.5 | 13 / 34; 8 / 32; 5 / 33 | 108, 103, 106 | 37 to 42 / 21 to 29 | 137, 37, 29 | 68 to 83 |
+| Now | 2.9 / 8.7 *; 1.9 / 6.8; 2.0 / 7.0 | 23 / 32; 16 / 29; 14 / 29 | 86, 95, 89 | 51 to 53 / 32 to 34 | 145, 117, 224 | 64 to 87 |
+
+One run each: `ten_gigabit` 4.3 / 18.2 *, with 48,000 heavy calls a second; `heavy_writers` 4.1 / 15.5; `many_heavy_users` 3.6 / 20.7. The last has 123 to 129 ms for mutations in its first two seconds,
+and 2 to 14 afterwards. **That is worse than 0.5.0,** which had 4.7 / 11.8 for `interactive` and 13 for `steady`, against 3.6 / 11.0 and 26 now.
+
+So reads meet their goal, and mutations and the worst second do not. The heavy user keeps 85% of 0.5.0's rate, which is about 70% of the 123,000 to 138,000 that 5ce6782 had in earlier runs.
+Reads' worst second and the slowest first response became worse. We infer that the threads on the shared CPU now wait longer for it, but have not traced that.
+
 ## The floor
 
 | | p99, ms |
@@ -93,4 +108,5 @@ Simulated, by switching one off. Latencies are p99 in ms.
   and its sharing a CPU and a disk with maintenance. It is the largest stage in about 40% of the mutations over 4.5 ms.
 - A loop with its own CPU still leaves 1% of the inputs unpolled for 0.8 to 1.1 ms, and for 0.5 to 0.7 without the heavy user. A mutation meets that several times. Its cause is not traced.
 - The second of a release has 20 to 27 ms in most runs, spread over all stages of the loops. We infer that 1,000 clients' invalidations, confirmations and new reads are all light, and queue with everybody's.
-- Another spike, of 13 to 43 ms, comes at 60 to 70% of the schedule. In some runs it is all commit. Checkpoints run about every 10 s, but we have not shown that they cause it.
+- When hundreds of users begin together, all are light until they have spent their bursts. We have not shown that this explains the first seconds of `many_heavy_users`.
+- Another spike, of 13 to 43 ms, comes at 60 to 70% of the schedule, and in second 24 or 25 of every whole run. In some runs it is all commit. Checkpoints run about every 10 s, but we have not shown that they cause it.
