@@ -39,6 +39,7 @@ My first plan was to withdraw the callbacks while the primary still serves. That
 
 An idle server of 5,000 volumes stopped in 0.8 s. Under the load of `bench/standby.py --rows planned_stop`, on 32 CPUs, the longest call took 1.18, 1.20 and 1.20 s in three runs, and none failed.
 That it was always 1.2 s pointed to a timer: a client that found the server gone kept a location of up to 2 s of age, until its failover watch asked after 1 s. With a standby, that age is now 400 ms.
+The gain is not measured: the only two later runs shared a machine with a load average of over 100, and took 1.4 and 1.9 s.
 
 On 14 CPUs the same stop paused calls for 2.7 to 3.7 s, because 12,000 TLS handshakes with the new servers saturated them.
 [Spreading the handovers over 4 s](alternatives/paced-handovers.patch) gave 1.2 s there, in one run. With a third of the clients, it lowered the caching clients' longest wait from 0.56 and 0.92 s to 0.34 and 0.56 s.
@@ -94,6 +95,8 @@ The survivors of a failure form many pairs, which was not measured here. An empt
 
 - A handover ends the term, so the former primary is out of sync until it has caught up. Between machines, a server was destroyed in that window, and 7 volumes stayed unavailable.
   The remedy is to commit the former primary as in sync, and to withhold acknowledgements until it is attached or evicted. That needs a copy that is paired in two terms, and a new rule of the database.
-- Of eight campaign rounds with 433 faults, two of `standby_mixed` (seeds 483,490 and 483,493) left a volume offline with nothing lost. In both, the other copy had commits that were never acknowledged.
+- Of eight campaign rounds with 433 faults, two of `standby_mixed` (seeds 483,490 and 483,493) left a volume offline with nothing lost. In one, the standby rebooted while its promotion waited for a majority. In the other, the primary's disk failed around the end of a term.
+  By the logs and the code, the other copy then had commits that were never acknowledged.
   The rules of 0.5.0 have the same two paths, which the simulation counts as needing an operator. Handing the volume to the copy that is ahead would close both.
+  With seed 1, which CI uses, `standby_mixed` can reach both and `standby_lost_disks` the first. They passed 25 and 41 rounds without a failure.
 - A standby that is rolled back with its runtime directory is still promoted without a comparison while its primary is down.
