@@ -10,7 +10,7 @@ No run lost data or returned wrong data.
 
 ## Runs
 
-Each run used tmpfs, busy CPUs and one to three mounted volumes with one writer each, for 45 to 110 s. A writer replaced, renamed and removed
+Each run used tmpfs, busy CPUs and one to three mounted volumes with one writer each, for 15 to 110 s. A writer replaced, renamed and removed
 files of up to 400 KB in one directory, truncated and punched sparse files of 1,100 to 2,600 pages, wrote into the hidden pages, and kept three snapshots.
 At the end, a new mount compared the live volume and each snapshot with the model: all small files, and 120 random pages of each sparse file.
 `check run` had to succeed. The script was not kept, because its faults are timed and it takes minutes.
@@ -23,6 +23,8 @@ At the end, a new mount compared the live volume and each snapshot with the mode
 | `SIGKILL` just after a checkpoint, with 12 more threads that changed directories. The previous checkpoint files and the segments were put back, so the tables were ahead, and one frame's header was damaged. Half of the choices took the first eligible frame | 13 |
 | `SIGKILL` of the source within 1.2 s after a move of 30,000 files, to interrupt its purge | 44 |
 | 0.5.0 killed directly after a purge request, two large truncations and a removal, then opened by the new programs and killed again | 1 and 5 |
+| A 0.5.0 primary with a new standby, and the reverse, for 35 s; then `SIGKILL` of the primary | 1 each |
+| A 600 MB disk filled until a write failed; `SIGKILL`; a purge of the filling volume, with another `SIGKILL` within 0.6 s | 3 |
 | Both copies of the newest table damaged, with a log of changed directories to replay; then salvage and repair. All 24 directories kept their entries. This run had no file data | 3 |
 
 ## Suspected, and safe by reading
@@ -45,5 +47,5 @@ At the end, a new mount compared the live volume and each snapshot with the mode
 
 ## Not checked
 
-Power loss and failed syncs, a completely full disk, sanitizers, standbys in a cell of mixed versions, and a purge that is known to have dropped tables.
+Power loss and failed syncs, a disk that another program fills, sanitizers, and a purge that is known to have dropped tables.
 The paging of directories beyond the mount's budget was only read.
