@@ -282,3 +282,33 @@ The independent test of the mount read the diffs.
 | The campaign's symptom `former_size` | Accepted after a fault of 1 s, and throughout `lost_callbacks`; the call is then repeated strictly | Weaker. It hides the known issue after a move, which has its own test |
 | `write_with_aio` | Repeats once after `EINTR` | Weaker. The changelog names that `EINTR` |
 | The campaign's `descriptors.py` | Each file with `fcntl` locks has its own process, because a lost lock now fails all changes of its process | The same seeds and checks. No second reader |
+
+## Changes in 0.6.0
+
+A model that wrote none of these changes read every difference in `tests/` from 0.5.0, and ran nothing. No test of a limit or a promise was relaxed to hide a failure.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The expected failures in `test_abandoned_calls.py`, `test_mount_kernel_copies.py`, `test_mount_sqlite_outages.py`, `test_locks_during_moves.py`, `test_standby_during_moves.py`, `overload_test.cc` and `first_response_test.cc` | Became ordinary tests, several with more cases. The two for traffic without grants remain | Stricter |
+| `test_rollback_without_evidence.py` | Three expected failures became ordinary tests. The read after a lost eviction waits 10 s instead of 30, must return nothing, and then `new`. The standby is killed before its supervisor stops. A later change follows the one that must return | Stricter. The later change narrows the promise to changes that the member has recorded as committed, as `guarantees.md` says |
+| `test_sharing.py` | A hard link across a drop box's edge must give `EXDEV`, and `--parents` must refuse | Stricter for the new rules. A link from an earlier release, which still changes a submission, has no test |
+| `test_read_leaves_a_copy_whose_link_is_slow` | Stops at the first command that takes over 3 s, instead of running 20 | The same limit of 10 s, on one slow read instead of about ten. A stall of the machine can end it before it meets the slow copy |
+| `test_unhealthy_standbys.py` | Two expected failures were replaced by `test_slow_disk_loses_its_copy` and `test_planned_stops.py` | Stricter for a slow disk, if a third server exists. Only the simulation now waits long enough to show that a planned stop rebuilds nothing |
+| `test_standby_zones.py` | The standby leaves its volume's zone without `balance`. The report is checked while the other zone is down | As strict, except that the remedy's text is no longer checked |
+| `test_commit_conditions.py`, `test_client_connects_to_the_standby_before_its_promotion`, `test_volume_jobs.py`, `test_alerts.py`, `test_roles.py` | Wait for `moves_to`; also kill the server whose probes are connections; new names and methods | As strict |
+| `test_upgrade.py`, `test_missing_disks.py`, `test_top.py`, `crash_test.cc`, `main_job_test.cc` | Standbys and a held lock; a temporary file; `limited_by`; purges; lower limits | Stricter |
+| `standby_simulation_test.cc` | Runs the real controller, whose actions end in random order. One more planted defect | Stricter. Its check of coverage no longer requires an eviction or a primary's own proposal of a promotion, only the actions that follow them. The rare rollback case moved to `volume_controller_test.cc` |
+| `standby_health_test.cc` | Deleted with its class. `fill_history_test.cc`, `volume_controller_test.cc` and the planner's simulation have its cases | As strict, except for the order in which failed servers are remembered, which the planner's delays replace |
+| `standby_placement_test.cc` | Runs under rule version 5 | Weaker: it now checks only the replay of older logs. `plan_command_test.cc` and the simulation cover version 6 |
+| `log_throttle_test.cc` | Both tests were replaced | They follow the allowance. Weaker in one respect: no lag refuses everyone, and the bound of 3.5 is checked for up to 20,000 users. The lag of compactions is no longer computed from a number of tables |
+| `OnlyTheHeavyUserWaitsForACheckpoint` | 165 files instead of 110, after it failed | A change of the workload that follows the new threshold. The same checks |
+| `hedged_read_test.cc` | Two tests disable the trial of another copy | Justified: their transfers are what a trial is for, and three new tests cover it |
+| `first_response_test.cc` | Two tests replace five | Stricter: they have every former case, and require half of the link instead of a quarter |
+| `credit_ledger_test.cc`, `cpu_gate_test.cc` | One test was deleted with `admit_speculative_calls`. Shares count usage instead of waiting loops | They follow the new mechanisms |
+| `MirrorTest` | Applies runs of commits of random length | Stricter, since a third of the runs or more still have one commit |
+| The campaign's symptom `former_size` | No longer accepted throughout `lost_callbacks` | Stricter |
+| The campaign's testbed | Declines the protection policy | The same cells as in 0.5.0. The new scenarios `planned_stops` and `zone_outages` do not run in CI, because a known issue can fail them |
+| `no_in_sync_check.patch` | Rewritten for the controller | It applies. Whether the campaign still detects it was not run |
+| The planner's simulation | Its limit of 15 s exempts a restarted primary that awaits its comparison | Justified: `standby.md` documents that wait |
+
+The remaining changes only follow renamed types and functions.

@@ -1,6 +1,6 @@
 # The independent test of protection
 
-A tester who wrote none of the code read the [volume controller](volume-controller.md), the planner, the shipping of commits and the new rollback rules for unlucky
+A model that wrote none of the code read the [volume controller](volume-controller.md), the planner, the shipping of commits and the new rollback rules for unlucky
 orders of events. It forced those orders on the real programs, and then recorded clients under random faults. [The promises](added-promises.md#protection-added-in-060) are listed separately.
 
 ## Found
@@ -16,7 +16,7 @@ orders of events. It forced those orders on the real programs, and then recorded
 | A delayed listing of the servers could mark a peer as stopping, and so block every fill to it | Reading; not forced | Fixed in the controller |
 | The first server of a returning zone got all of that zone's standbys | Reading; not forced | Fixed in the planner |
 
-Missed: the tester read that a handover leaves one current copy until the former primary has caught up, and took it for documented behavior. A run on a cluster
+Missed: that model read that a handover leaves one current copy until the former primary has caught up, and took it for documented behavior. A run on a cluster
 then destroyed a server during the planner's own handovers to it, and seven volumes needed `volume promote`. Volumes now return only after a planned stop. The window remains a known issue.
 
 The crash needed an outage of over 8 s of a server that had never restarted. The first rounds, with other seeds, did not hit it.
