@@ -119,7 +119,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The large server](large-server.md)
 - [Moves between the disks of one server, and what a faulty disk costs the others](moves-between-disks.md)
 - [What a move and a fill cost](transfer-cost.md)
-  - Alternatives: [parallel-data-prefetch](alternatives/parallel-data-prefetch.patch)
+  - Alternatives: [parallel-data-prefetch](alternatives/parallel-data-prefetch.patch), [uncached-received-nodes](alternatives/uncached-received-nodes.patch)
 
 ## The location database, jobs and standbys
 
@@ -185,6 +185,9 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Offering the load](load-generator.md)
 - [Checking every result of a load run](load-checker.md)
 - [Testbeds, and the starting point of the new scheduler](testbeds.md)
+- [The independent test of protection](independent-test-of-protection.md)
+  - Alternatives: [protection-scenarios](alternatives/protection-scenarios.patch)
+- [The independent test of storage](independent-test-of-storage.md)
 
 ## Bugs
 

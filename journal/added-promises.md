@@ -1,4 +1,4 @@
-# Promises that the manual of 0.2.0 adds
+# Promises that the manual has added since 0.1.0
 
 The independent tests of the clients and of the operator's tools each read their part of the manual at commit 8f9444e, and listed what it promises beyond 0.1.0.
 They wrote none of it. The lists say what to test, not what was checked: [Guarantees](../docs/internals/guarantees.md) does that.

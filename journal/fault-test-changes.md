@@ -312,3 +312,6 @@ A model that wrote none of these changes read every difference in `tests/` from 
 | The planner's simulation | Its limit of 15 s exempts a restarted primary that awaits its comparison | Justified: `standby.md` documents that wait |
 
 The remaining changes only follow renamed types and functions.
+
+After that reading, three tests with tight limits were marked `time_limit`, one check that could not fail was deleted, and a command with a timeout of 1 s is repeated until it has committed.
+`DetectsEachMissingWait` now tries up to 5,000 seeds, since 200 missed a planted defect once. `CpuAffinityTest` reads the thread's own mask, because `get_cpu_count` now reads the process's.

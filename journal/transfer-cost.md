@@ -22,7 +22,7 @@ From profiles of 1 million files on tmpfs, with 5,000 random files replaced betw
 | One scan reads both versions of a changed node, past the node cache, and reads ahead while changes are dense | It replaces up to four lookups, and evicts nothing |
 | Lookups run on four threads | They were 78% of the source's time, and 61% of the receiver's |
 | A chunk for another server ends after 20 ms | A difference under 1 MiB was first read and then stored, so each end was idle half of the time |
-| Received nodes are not cached | 38% of the target's log thread, which also commits for users |
+| Received nodes are not cached | 38% of the target's log thread, which also commits for users. **Reverted:** see the end |
 | Full batches put their data in the bulk stream | In the log, the cleaner has to copy every small file again. On an otherwise empty partition it still ran |
 | The scan for a volume's record keys backs off | It passed all tombstones every 1,024 lookups: 29% of the receiver's time, and growing with each snapshot |
 | A large new directory is read in name order | All its entries were sorted in memory, also for a backup |
@@ -54,3 +54,9 @@ The last three rows were not compared with 0.5.0, and no change above aims at th
 A replaced file costs about 55 µs in a difference, against 2 µs in a full stream, because it changes five scattered keys that the receiver must read first.
 Lookups in its tables are 65% of the receiver's time. So snapshots that have changed 8% of the files multiply the time of a fill and of a move alike by four to six.
 Sending all versions in one pass in key order would remove that, but needs a new stream format.
+
+## Caching received nodes again
+
+Three tests of stuck disks failed without it (`alternatives/uncached-received-nodes.patch`). A standby's first commit after its fill then reads the disk, and a server detects a
+stuck disk only by a waiting write. So the standby was evicted, but its disk was not reported or avoided. The figures above were measured before this revert.
+Detecting reads that hang would allow the change again.

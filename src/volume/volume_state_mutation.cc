@@ -249,9 +249,6 @@ void VolumeState::publish(const Publication& publication) {
     if (change.after) prefetch_shared_object(change.after.get());
     context_.node_cache.prefetch({id_, change.key});
   }
-  // The nodes of a move or a fill would only evict those of users.
-  const pb::VolumeMetadata& metadata = *publication.info.metadata;
-  const bool is_cached = !metadata.has_staging() || metadata.volume().is_replica();
   const std::unique_lock lock(mutex_);
   advance_stamps(publication);
   if (publication.changes_acl_paths) {
@@ -266,8 +263,7 @@ void VolumeState::publish(const Publication& publication) {
       continue;
     }
     pending_nodes_.erase(pending);
-    is_cached ? add_to_cache({id_, change.key}, change.after)
-              : context_.node_cache.erase({id_, change.key});
+    add_to_cache({id_, change.key}, change.after);
     ++get_publication_count(change.key);
   }
   for (const NodeKey key : publication.rewritten_history) {

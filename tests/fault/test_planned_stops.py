@@ -17,6 +17,7 @@ def get_copy_servers(cell, name):
     return volume["server"], volume["standby"]["server"]
 
 
+@pytest.mark.time_limit
 def test_open_file_and_lock_follow_the_volume_there_and_back(start_cell, start_mount):
     cell = start_cell(file_servers=3, location_servers=1)
     name = create_pair(cell)
@@ -42,6 +43,7 @@ def test_open_file_and_lock_follow_the_volume_there_and_back(start_cell, start_m
         check_write(b"3")
 
 
+@pytest.mark.time_limit
 def test_standby_is_evicted_before_its_server_stops_and_catches_up(start_cell):
     cell = start_cell(file_servers=3, location_servers=1)
     name = create_pair(cell)

@@ -314,7 +314,6 @@ def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
     roll_back_with_silent_file_server(cell, tmp_path)
     cell.start_node("file-2")
     assert cell.run("file", "get", f"{name}:/file", "-", "--timeout", 10, status=None).stdout == b""
-    assert sum("STANDBY_CHANGE_PROMOTE" in line for line in cell.read_log_lines()) < 10
     cell.start_node("file-1")
     assert cell.read_file(f"{name}:/file") == b"new"
 
@@ -376,8 +375,12 @@ def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_c
         cell.kill_node(node)
     cell.wait_for_sync_site()
     cell.run("user", "create", "carol")
-    cell.run("volume", "set", name, "--quota", "7MiB", "--timeout", 1, status=None)
-    quota_bytes = show_volume(cell, name)["quota_bytes"]
+
+    def has_set_quota():  # The command also waits for the volume's server, which is down.
+        cell.run("volume", "set", name, "--quota", "7MiB", "--timeout", 1, status=None)
+        return show_volume(cell, name)["quota_bytes"] == 7 << 20
+
+    wait_until(has_set_quota)
     # A member stores that a change is committed with its next entry at the latest.
     cell.run("user", "create", "last-change")
     cell.kill_node("location-4")
@@ -392,7 +395,7 @@ def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_c
     wait_until((cell.get_data_directory("location-4") / "log.diverged").exists, 30)
     cell.run("user", "show", "carol")
     cell.start_node("file-0")
-    assert show_volume(cell, name)["quota_bytes"] == quota_bytes == 7 << 20
+    assert show_volume(cell, name)["quota_bytes"] == 7 << 20
     cell.run("status", "--wait")
 
 

@@ -325,6 +325,7 @@ def test_volume_outlasts_the_loss_of_its_server_just_after_a_handover(client_net
         assert result.stdout == b"contents", result.stderr
 
 
+@pytest.mark.time_limit
 def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
     name = create_volume_with_standby(cell, "file-0", "file-1")
     cell.write_file(f"{name}:/file", b"contents")

@@ -173,6 +173,6 @@ def test_slow_disk_loses_its_copy(start_cell, tmp_path, slow_role):
             HEALTHY_SERVER, "file-2", True)
 
     wait_until(has_left_the_slow_disk, timeout_s=120)
-    assert b"slow" in cell.run("status", status=None).stdout
+    assert b" is slow" in cell.run("status", status=None).stdout
     assert cell.read_file(f"{name}:/file") == b"contents"
     disk.write_settings()

@@ -399,7 +399,8 @@ TEST(CoherenceSimulation, DetectsEachMissingWait) {
         Defect::kNoWaitForRecall, Defect::kNoInheritedLeases, Defect::kRecordsLostAtSecondCrash,
         Defect::kOnlyFirstVolumeRecorded, Defect::kCheckInBeforeKernelInvalidation}) {
     Counters counters;
-    for (uint64_t seed = 1; seed <= 200 && counters.stale_read_count == 0; ++seed) {
+    // A seed's run varies between processes, and 200 seeds can miss the rarest defect.
+    for (uint64_t seed = 1; seed <= 5000 && counters.stale_read_count == 0; ++seed) {
       Simulation(seed, defect, counters).run();
     }
     EXPECT_GT(counters.stale_read_count, 0) << std::to_underlying(defect);

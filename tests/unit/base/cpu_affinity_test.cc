@@ -1,6 +1,7 @@
 #include "base/cpu_affinity.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <thread>
 
@@ -23,7 +24,9 @@ bool leaves_first_cpu(Duration first_busy_time, Duration other_busy_time) {
     };
     report(now - first_busy_time, now - other_busy_time);
     leave_busy_cpu(now);
-    has_left = get_cpu_count() > 1;  // A migration ends the pinning.
+    cpu_set_t cpus;
+    ASSERT_EQ(sched_getaffinity(0, sizeof(cpus), &cpus), 0);
+    has_left = CPU_COUNT(&cpus) > 1;  // A migration ends the pinning.
     report(TimePoint::max(), TimePoint::max());
   }).join();
   return has_left;
