@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
+import random
 import subprocess
 import sys
 import time
@@ -15,6 +16,8 @@ from support.mappings import run_processes
 from support.mount import call_libc, get_kernel_size, make_resized_file_reader, read_with_sendfile
 
 LOAD_DURATION_S = 5
+# An assumption in docs/internals/guarantees.md.
+MAX_PREEMPTION_S = 1
 RECORD = b"y" * 100
 MNT_DETACH = 2
 # Exits at the first zero, or after argv[2] seconds.
@@ -68,6 +71,40 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
                  executor.submit(follow_file), executor.submit(follow_file)]
     for call in calls:
         call.result()
+
+
+@pytest.mark.parametrize("change_locally", [change_mode, add_link])
+def test_preempted_local_change_keeps_the_size_of_remote_appends(mount_pair, change_locally):
+    acknowledged_size = multiprocessing.get_context("fork").RawValue("q", 0)
+    shared_cpus = {random.choice(list(os.sched_getaffinity(0)))}
+
+    def append_records(path):
+        with open(path, "ab", buffering=0) as file:
+            while time.monotonic() < end_time:
+                file.write(RECORD)
+                os.fsync(file)
+                acknowledged_size.value += len(RECORD)
+
+    def occupy_cpu():
+        os.sched_setaffinity(0, shared_cpus)
+        while time.monotonic() < end_time:
+            pass
+
+    def repeat_change_at_idle_priority(path):
+        with path.open("rb") as file:
+            os.sched_setaffinity(0, shared_cpus)
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+            while (start_time := time.monotonic()) < end_time:
+                change_locally(path)
+                is_within_limit = time.monotonic() - start_time < MAX_PREEMPTION_S
+                min_size = acknowledged_size.value
+                assert get_kernel_size(file.fileno()) >= min_size or not is_within_limit
+
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    remote_path.touch()
+    end_time = time.monotonic() + LOAD_DURATION_S
+    run_processes((append_records, remote_path), (occupy_cpu,),
+                  (repeat_change_at_idle_priority, local_path))
 
 
 def test_descheduled_reader_gets_no_zeros(mount_pair):
