@@ -86,6 +86,7 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
         assert not zeroed_offsets
 
 
+@pytest.mark.time_limit
 @pytest.mark.parametrize("change_locally", [change_mode, add_link])
 def test_preempted_local_change_keeps_the_size_of_remote_appends(mount_pair, change_locally):
     acknowledged_size = multiprocessing.get_context("fork").RawValue("q", 0)
