@@ -138,6 +138,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
   - Alternatives: [paced-handovers](alternatives/paced-handovers.patch)
 - [One planner on the sync site](planner.md)
   - Alternatives: [planner-reads-entries](alternatives/planner-reads-entries.patch), [return-after-failover](alternatives/return-after-failover.patch)
+- [Losing servers and a machine room under load](room-failure.md)
 
 ## Backup and recovery
 

@@ -1,7 +1,7 @@
 # The morning peak's remaining causes
 
 At 7e9d264, one slow server never recovered from the reconnects, reads of copies took up to 6.1 s, and caching readers sent 1.68 calls
-for each miss (`separate-machines.md`). `docs/internals/scaling.md` has the final figures.
+for each miss (`separate-machines.md`). `docs/internals/scaling.md` of commit 10d23c6 has the final figures.
 
 ## The server that never recovered
 

@@ -1,6 +1,6 @@
 # The standby between machines, and through jobs
 
-This continues [standby](standby.md). `docs/internals/scaling.md` has the final table.
+This continues [standby](standby.md). `docs/internals/scaling.md` of commit 10d23c6 has the final table.
 
 ## The run with 42,096 failed operations
 
