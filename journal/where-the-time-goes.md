@@ -99,7 +99,7 @@ The p99s cover all 300 s, with a killed and a frozen server and a stalled client
 
 | Finding | Consequence |
 |---|---|
-| One starved server lengthened the backup from about 45 s to 69 | Not changed. Only that server has those volumes, and its users come first |
+| Two starved servers added 25 s to the backup | Not changed. No other server has their volumes |
 | In the first 20 s, 113,000 operations failed at the generator's backlog limit, with no injected fault. One client machine lost 61% of its CPU time, and had all 159 bare round trips of over 2 s, up to 10 s. The p99 of the other 35 was 72 ms | The testbed. Such a machine may also explain the failures of the earlier run from second 272, which did not recur |
 | Outside those 20 s, no read of a read-only copy failed, and the slowest took 1.8 s | |
 | From second 100 to 145, a file server's disk moved 23 MB/s and its programs used 0.52 cores. With 0.5.0 it was 26 MB/s and 0.58 cores | Small commits are still amplified about tenfold |
