@@ -316,3 +316,5 @@ The remaining changes only follow renamed types and functions.
 After that reading, three tests with tight limits were marked `time_limit`, one check that could not fail was deleted, and a command with a timeout of 1 s is repeated until it has committed.
 `DetectsEachMissingWait` now tries up to 5,000 seeds, since 200 missed a planted defect once. `CpuAffinityTest` reads the thread's own mask, because `get_cpu_count` now reads the process's.
 Also after that reading, `test_local_change_causes_no_zeros_and_no_wait_for_a_lease` became **weaker** after a failure: where `sendfile` is cached, a leading zero that is gone at the end is an expected failure, for an [open bug](bugs/preempted-chmod-restores-former-size.md). An empty result still fails.
+
+The flood of bulk writes in `test_overload.py` offers 400 writes a second instead of 150, with the same limits. At 150 the server once refused none, so the test's precondition failed. It then passed 12 of 12 runs, four at a time. No second reader.

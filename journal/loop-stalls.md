@@ -110,3 +110,15 @@ Simulated, by switching one off. Latencies are p99 in ms.
 - The second of a release has 20 to 27 ms in most runs, spread over all stages of the loops. We infer that 1,000 clients' invalidations, confirmations and new reads are all light, and queue with everybody's.
 - When hundreds of users begin together, all are light until they have spent their bursts. We have not shown that this explains the first seconds of `many_heavy_users`.
 - Another spike, of 13 to 43 ms, comes at 60 to 70% of the schedule, and in second 24 or 25 of every whole run. In some runs it is all commit. Checkpoints run about every 10 s, but we have not shown that they cause it.
+
+## The default is a loop for each CPU again
+
+The cost was larger than the figures above suggested, because they counted completed calls of a saturated server. `night_capacity` at 75,000 a second, as goodput, p99 and failed operations:
+
+| | 0.5.0 | Three loops | Four loops |
+|---|---|---|---|
+| Quiet machine, three alternating runs, with a contended host | 72,800 to 74,800; 8 to 40 / 17 to 66; none | 55,200 to 65,600; 319 to 1,622 / 348 to 1,704; 155 to 5,839 | |
+| Half of the development machine, one run each, two at a time | 56,400; 336 / 299; none | 68,900; 166 / 203; 1,849. With a warm-up of 10 s: 33,600; 4,719 / 5,112; 6,964 | 74,500; 12 / 31; none |
+
+So three loops failed operations in five of five runs, at a rate that four loops carry. Only one run had four loops on the new code. Both layouts keep the main job within 20 ms, and then goodput decides.
+Three loops remain a setting. A layout that divides the CPUs only while a heavy user is being limited would have both gains, and was not built.

@@ -1,6 +1,5 @@
 #include "base/server_config.h"
 
-#include "base/cpu_affinity.h"
 #include "base/limits.h"
 #include "base/nightly_config.h"
 #include "base/thread_pool.h"
@@ -10,8 +9,9 @@ namespace cellfs {
 Result<FileServerConfig> read_file_server_config(const ConfigTable& parent) {
   const ConfigTable table = parent.get_table("file_server");
   FileServerConfig config{.data_directories = table.get_paths("data_directories")};
-  config.thread_count =
-      table.get_integer("thread_count", 1, 1024, compute_loop_count(get_cpu_count()));
+  // Loops on three quarters of the CPUs shorten light calls' waits beside a heavy user, but lower
+  // the capacity. They suit a server with CPUs to spare: see journal/loop-stalls.md.
+  config.thread_count = table.get_integer("thread_count", 1, 1024, get_cpu_count());
   config.cache_bytes = table.get_size("cache_size", 4 * kGiB);
   config.allows_damage_injection = table.get_bool("allow_damage_injection", false);
   TRY(table.check_keys());  // Reports a misspelled data_directories as such.

@@ -102,7 +102,7 @@ FLOODS = {
            "rate": [[0, 20], [0.01, rate], [duration_s, rate], [duration_s + 0.01, 0]]}
     for name, operation, io_size_bytes, rate, duration_s in [
         ("bulk_reads", "read", 1 << 20, 2000, 0.5),
-        ("bulk_writes", "write", 1 << 20, 150, 0.3),
+        ("bulk_writes", "write", 1 << 20, 400, 0.3),
         ("small_writes", "write", 4096, 8000, 0.7),
     ]
 }
