@@ -122,3 +122,6 @@ The cost was larger than the figures above suggested, because they counted compl
 
 So three loops failed operations in five of five runs, at a rate that four loops carry. Only one run had four loops on the new code. Both layouts keep the main job within 20 ms, and then goodput decides.
 Three loops remain a setting. A layout that divides the CPUs only while a heavy user is being limited would have both gains, and was not built.
+
+With four loops, `campus_night` then gave 8.4 / 17.7, 5.4 / 16.3 and 4.9 / 14.2, with 80,000 to 94,000 heavy calls a second. The vCPUs waited 92, 61 and 36 s, and 0.5.0 did not run alternately.
+An hour earlier it had 3.7 to 7.4 / 11.5 to 14.7 and 103,000 to 108,000. So the default shows no gain over 0.5.0, and may have lost. That is not traced.
