@@ -118,6 +118,14 @@ void FileService::end_inherited_leases(VolumeId volume) {
   state_->callbacks.get_recovery_hold().end_server_leases(volume);
 }
 
+void FileService::begin_catch_up(VolumeId volume) {
+  state_->callbacks.get_recovery_hold().begin_catch_up(volume);
+}
+
+void FileService::end_catch_up(VolumeId volume) {
+  state_->callbacks.get_recovery_hold().end_catch_up(volume);
+}
+
 void FileService::set_renewal_deadline(TimePoint deadline) { state_->renewal_deadline = deadline; }
 
 void FileService::start_grace_period(VolumeId volume) {

@@ -62,6 +62,9 @@ class FileService {
   void inherit_leases(VolumeId volume, TimePoint service_end);
   // That server's clients have confirmed the end of their callbacks.
   void end_inherited_leases(VolumeId volume);
+  // In between, mutations of `volume` run but are not acknowledged.
+  void begin_catch_up(VolumeId volume);
+  void end_catch_up(VolumeId volume);
   // No lease is renewed from `deadline` on. Before it moves a deadline that has passed, the caller
   // withdraws the callbacks of the volumes that another server may have taken over.
   void set_renewal_deadline(TimePoint deadline);

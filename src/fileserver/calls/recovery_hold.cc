@@ -43,11 +43,29 @@ void RecoveryHold::expire_leases(TimePoint now) {
   for (const std::shared_ptr<Barrier>& barrier : released) barrier->mark_expired();
 }
 
+void RecoveryHold::begin_catch_up(VolumeId volume) {
+  const std::scoped_lock lock(mutex_);
+  catch_ups_.try_emplace(volume);
+  has_catch_ups_ = true;
+}
+
+void RecoveryHold::end_catch_up(VolumeId volume) {
+  decltype(catch_ups_)::node_type released;  // Destroyed after the lock.
+  const std::scoped_lock lock(mutex_);
+  released = catch_ups_.extract(volume);
+  has_catch_ups_ = !catch_ups_.empty();
+}
+
 bool RecoveryHold::hold_for_volume(VolumeId volume, const std::shared_ptr<Barrier>& barrier,
                                    TimePoint now) {
-  if (now >= last_expiry_.load()) return false;
+  const bool has_leases = now < last_expiry_.load();
+  if (!has_leases && !has_catch_ups_) return false;
   const std::scoped_lock lock(mutex_);
-  if (any_volume_lease_count_ == 0 && !volumes_.contains(volume)) return false;
+  const auto catch_up = catch_ups_.find(volume);
+  const bool is_catching_up = catch_up != catch_ups_.end();
+  if (is_catching_up && barrier) catch_up->second.push_back(barrier);
+  if (!has_leases || (any_volume_lease_count_ == 0 && !volumes_.contains(volume)))
+    return is_catching_up;
   if (barrier) volumes_[volume].barriers.push_back(barrier);
   return true;
 }

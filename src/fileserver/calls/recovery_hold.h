@@ -1,5 +1,6 @@
 // Delays a volume's acknowledgements while a client may cache it under a lease that this process
-// did not grant. No I/O: time is an argument. Thread-safe. No barrier is released under its lock.
+// did not grant, or while its standby catches up after a planned change. No I/O: time is an
+// argument. Thread-safe. No barrier is released under its lock.
 #pragma once
 
 #include <atomic>
@@ -23,10 +24,13 @@ class RecoveryHold {
   void end_server_leases(VolumeId volume);
   void expire_leases(TimePoint now);
 
-  // Holds `barrier` until every lease on `volume` has ended. Returns whether there is such a lease.
-  // `barrier` may be null.
+  void begin_catch_up(VolumeId volume);
+  void end_catch_up(VolumeId volume);
+
+  // Holds `barrier` until every lease on `volume` and its catch-up have ended. Returns whether there
+  // is either. `barrier` may be null.
   bool hold_for_volume(VolumeId volume, const std::shared_ptr<Barrier>& barrier, TimePoint now);
-  // The same, until the last lease would have expired without any check-in.
+  // Holds `barrier` until the last lease would have expired without any check-in.
   bool hold_until_expiry(const std::shared_ptr<Barrier>& barrier, TimePoint now);
 
  private:
@@ -40,7 +44,9 @@ class RecoveryHold {
 
   void end_lease(Leases::iterator entry, Barriers& released);  // Requires mutex_.
 
-  std::atomic<TimePoint> last_expiry_;  // Spares later mutations the mutex.
+  // These spare most mutations the mutex.
+  std::atomic<TimePoint> last_expiry_;
+  std::atomic<bool> has_catch_ups_ = false;
 
   std::mutex mutex_;
   Leases leases_;
@@ -48,6 +54,7 @@ class RecoveryHold {
   size_t any_volume_lease_count_ = 0;
   std::map<VolumeId, HeldVolume> volumes_;
   Barriers expiry_barriers_;
+  std::map<VolumeId, Barriers> catch_ups_;
 };
 
 }  // namespace cellfs::fileserver

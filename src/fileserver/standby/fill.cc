@@ -206,6 +206,19 @@ Task<Result<>> fill_next_standby(Context& context, LocalVolume& local, FillTarge
   co_return co_await filler.fill_next_copy();
 }
 
+Result<> take_optional_snapshot(volume::Transaction& transaction, const std::string& label) {
+  const pb::VolumeMetadata& metadata = transaction.get_metadata();
+  const auto& snapshots = metadata.snapshots();
+  if (metadata.has_lost_metadata() || metadata.has_staging() ||
+      !metadata.erasing_inodes().empty() || snapshots.empty() ||
+      snapshots.size() >= volume::kMaxSnapshotCount ||
+      snapshots.rbegin()->volume_version() == transaction.get_usage().version) {
+    return {};
+  }
+  TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+  return transaction.set_label(label, SnapshotId{pin->id()});
+}
+
 Task<Result<>> advance_standby_base(Context& context, StoredCopy copy) {
   return context.volumes.commit(std::move(copy), [](volume::Transaction& transaction) -> Result<> {
     TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());

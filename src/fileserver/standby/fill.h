@@ -24,6 +24,8 @@ Task<Result<>> fill_standby(Context& context, LocalVolume& local, FillTarget tar
 // Sends only snapshots, up to a new base, so the standby stays in sync. Fails in the same ways.
 Task<Result<>> fill_next_standby(Context& context, LocalVolume& local, FillTarget target);
 
+// Labels the current contents. It does nothing where that could fail or wait, or gains nothing.
+Result<> take_optional_snapshot(volume::Transaction& transaction, const std::string& label);
 // Labels a new snapshot as the base of the next catch-up. The previous one retains replaced data.
 Task<Result<>> advance_standby_base(Context& context, StoredCopy copy);
 // The standby may then need a full copy.

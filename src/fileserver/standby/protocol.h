@@ -32,6 +32,10 @@ inline constexpr Duration kServerLossTimeout = 30s;
 // A standby's disk that leaves a write unanswered for this long has failed.
 inline constexpr Duration kMaxStandbyStallDuration = 10s;
 
+// After a planned change, acknowledgements wait this long for the standby to catch up. One that
+// needs longer has failed, and the primary serves alone as after an eviction.
+inline constexpr Duration kPlannedCatchUpTimeout = 3s;
+
 // The primary counts from its request, so its lease ends before the grantor's.
 inline TimePoint compute_lease_expiry(TimePoint request_time) {
   return request_time + kStandbyLeaseDuration - kStandbyLeaseMargin;
