@@ -42,6 +42,56 @@ Result<> ignore_inode_error(Result<> result) {
   return !result && result.error().code == ErrorCode::kWouldBlock ? std::move(result) : Result<>();
 }
 
+Result<> describe_listing(ReadContext& context, const pb::ListDirectory::Request& request,
+                          volume::Listing& listing, pb::ListDirectory::Reply& reply) {
+  TRY_ASSIGN(const Rights rights,
+             context.access.require_rights(*listing.directory, auth::kLookupRight));
+  context.fill_status(*listing.directory, rights, *reply.mutable_directory());
+  reply.set_is_complete(listing.is_complete);
+  reply.mutable_entries()->Reserve(listing.entries.size());
+  for (volume::Entry& entry : listing.entries) {
+    pb::DirectoryEntry& result = *reply.add_entries();
+    result.set_name(std::move(entry.name));
+    result.set_inode(std::to_underlying(entry.inode));
+    result.set_type(entry.type);
+    if (!request.includes_status()) continue;
+    TRY(ignore_inode_error(
+        describe_inode(context, entry.inode, request.max_data_bytes(), *result.mutable_status())));
+    if (!result.status().has_attributes()) result.clear_status();
+  }
+  return {};
+}
+
+// Breadth first. Each directory counts as one entry, and the first that does not fit ends the work.
+Result<> add_extra_listings(ReadContext& context, const pb::ListDirectory::Request& request,
+                            size_t entry_count, pb::ListDirectory::Reply& reply) {
+  std::vector<uint64_t> queue(request.extra_directories().begin(),
+                              request.extra_directories().end());
+  const auto queue_subdirectories = [&](const pb::ListDirectory::Reply& listing) {
+    if (!request.includes_descendants()) return;
+    for (const pb::DirectoryEntry& entry : listing.entries()) {
+      if (entry.type() == pb::FILE_TYPE_DIRECTORY) queue.push_back(entry.inode());
+    }
+  };
+  queue_subdirectories(reply);
+  for (size_t index = 0; index < queue.size() && entry_count > 1; ++index) {
+    auto listing = context.get_reader().list_directory(InodeId{queue[index]}, "", --entry_count);
+    if (!listing) {
+      TRY(ignore_inode_error(std::unexpected(listing.error())));
+      continue;
+    }
+    if (!listing->is_complete) break;
+    entry_count -= listing->entries.size();
+    pb::ListDirectory::Reply extra;
+    const Result<> result = describe_listing(context, request, *listing, extra);
+    TRY(ignore_inode_error(result));
+    if (!result) continue;
+    queue_subdirectories(extra);
+    *reply.add_extra_listings() = std::move(extra);
+  }
+  return {};
+}
+
 Result<pb::LockRecord> load_locks(const ReadContext& context, uint64_t inode) {
   return parse_lock_record(context.get_reader().get_record(volume::RecordTable::kLocks, inode));
 }
@@ -77,7 +127,8 @@ void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) {
     reply_header.set_has_release_callback(header.has_expected_volume_name() &&
                                           header.expected_volume_name() == view.copy->name &&
                                           add_release_callback());
-    reply_header.set_identity_digest(compute_identity_digest(call.get_identity()));
+    reply_header.set_identity_digest(compute_identity_digest(call.get_identity()) ^
+                                     uint64_t{access.is_volume_owner()});
   }
   reply_header.set_server_load(static_cast<uint32_t>(call.get_server_load()));
   if (view.replica_list != nullptr && header.replica_generation() != 0 &&
@@ -179,27 +230,15 @@ Result<> execute_call(ReadContext& context, const pb::Lookup::Request& request,
 
 Result<> execute_call(ReadContext& context, const pb::ListDirectory::Request& request,
                       pb::ListDirectory::Reply& reply) {
+  TRY(check_count("extra_directories", request.extra_directories_size(), kMaxStatusCount));
   size_t max_count = request.includes_status() ? kMaxStatusCount : kMaxEntryCount;
   if (request.max_entries() != 0) max_count = std::min<size_t>(max_count, request.max_entries());
   TRY_ASSIGN(volume::Listing listing,
              context.get_reader().list_directory(InodeId{request.directory()}, request.after_name(),
                                                  max_count));
-  TRY_ASSIGN(const Rights rights,
-             context.access.require_rights(*listing.directory, auth::kLookupRight));
-  context.fill_status(*listing.directory, rights, *reply.mutable_directory());
-  reply.set_is_complete(listing.is_complete);
-  reply.mutable_entries()->Reserve(listing.entries.size());
-  for (volume::Entry& entry : listing.entries) {
-    pb::DirectoryEntry& result = *reply.add_entries();
-    result.set_name(std::move(entry.name));
-    result.set_inode(std::to_underlying(entry.inode));
-    result.set_type(entry.type);
-    if (!request.includes_status()) continue;
-    TRY(ignore_inode_error(
-        describe_inode(context, entry.inode, request.max_data_bytes(), *result.mutable_status())));
-    if (!result.status().has_attributes()) result.clear_status();
-  }
-  return {};
+  TRY(describe_listing(context, request, listing, reply));
+  if (!request.includes_status() || !listing.is_complete) return {};
+  return add_extra_listings(context, request, max_count - listing.entries.size(), reply);
 }
 
 Result<> execute_call(ReadContext& context, const pb::ListSubdirectories::Request& request,
