@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.known_issues import check_known_issue
 from support.mappings import run_processes
 from support.mount import call_libc, get_kernel_size, is_splice_cached, read_with_sendfile
 
@@ -43,7 +42,6 @@ def add_link(path):
     path.with_name(f"link-{time.monotonic_ns()}").hardlink_to(path)
 
 
-@pytest.mark.known_issue("cached sendfile returns a zero for an appended byte", is_race=True)
 @pytest.mark.parametrize("change_locally", [append_record, change_mode, add_link])
 def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_mount,
                                                               change_locally):
@@ -52,7 +50,6 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
     cell.write_file(f"{volume}:/log", RECORD)
     local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
     uses_page_cache = is_splice_cached(local_path.parent)
-    zeroed_offsets = set()
     end_time = time.monotonic() + LOAD_DURATION_S
 
     def repeat_change(change, path):
@@ -66,9 +63,6 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
             while time.monotonic() < end_time:
                 data = read_with_sendfile(file.fileno(), 16384, offset)
                 if uses_page_cache:
-                    if data.startswith(b"\0"):
-                        zeroed_offsets.add(offset)
-                        continue
                     data = data.partition(b"\0")[0]  # The padding in docs/user/posix.md.
                 assert set(data) == set(RECORD)
                 offset += len(data) - 1
@@ -79,11 +73,6 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
                  executor.submit(follow_file), executor.submit(follow_file)]
     for call in calls:
         call.result()
-    with local_path.open("rb") as file:
-        for offset in zeroed_offsets:
-            assert read_with_sendfile(file.fileno(), 1, offset) == RECORD[:1]
-    with check_known_issue():
-        assert not zeroed_offsets
 
 
 @pytest.mark.time_limit
@@ -218,3 +207,29 @@ def test_every_result_includes_the_acknowledged_appends(mount_pair, method):
     remote_path.touch()
     end_time = time.monotonic() + LOAD_DURATION_S
     run_processes((append_records, remote_path), *[(check_size, local_path)] * 6)
+
+
+def test_lookup_leaves_the_growth_of_a_file_to_the_daemon(mount_pair):
+    """A thread that adopts a larger size zeroes the cached bytes beyond it, however late."""
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    remote_path.write_bytes(RECORD)
+    with contextlib.ExitStack() as stack:
+        descriptor = os.open(local_path, os.O_PATH)
+        stack.callback(os.close, descriptor)
+        append_record(remote_path)
+        add_link(remote_path)
+        for path in local_path.parent.iterdir():
+            os.close(os.open(path, os.O_PATH))
+        assert get_kernel_size(descriptor) == len(RECORD)
+        assert local_path.stat().st_size == get_kernel_size(descriptor) == 2 * len(RECORD)
+
+
+def test_lookup_of_a_grown_file_updates_its_mode(mount_pair):
+    local_path, remote_path = (root / "script" for root in mount_pair)
+    remote_path.touch()
+    assert local_path.stat().st_size == 0
+    remote_path.write_text("#!/bin/sh\necho complete\n")
+    remote_path.chmod(0o755)
+    link_path = remote_path.with_name("link")
+    link_path.hardlink_to(remote_path)
+    assert subprocess.check_output([local_path.with_name("link")]) == b"complete\n"
