@@ -13,7 +13,7 @@ enable_testing()
 add_subdirectory(proto)
 # In dependency order: a library links only libraries that precede it.
 foreach(library heap base auth runtime sched rpc stream raft store volume location_client client
-                tree_copy location fileserver mount maintenance supervisor cli)
+                tree_copy location fileserver mount gateway maintenance supervisor cli)
   add_subdirectory(src/${library})
 endforeach()
 add_subdirectory(src/pam)

@@ -50,6 +50,20 @@ Result<> check_account(const pb::Principal& user, const pb::TokenClaims& claims)
   return {};
 }
 
+// Evaluated at every use, so that a role that the user gains later ends the token.
+Result<> check_gateway_limits(const Directory& directory, const pb::TokenClaims& claims,
+                              const Identity& identity) {
+  constexpr uint32_t kOrdinaryRoleMask = 1U << pb::ROLE_ANYONE | 1U << pb::ROLE_USER;
+  if (identity.role_mask != kOrdinaryRoleMask) {
+    return make_error(
+        ErrorCode::kUnauthenticated,
+        "a gateway cannot act as {}, who has the administrator, operator or backup role",
+        claims.name());
+  }
+  const pb::Principal* gateway = directory.find_by_id(claims.gateway().user());
+  return gateway ? check_account(*gateway, claims.gateway()) : Result<>();
+}
+
 }  // namespace
 
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims) {
@@ -66,6 +80,15 @@ pb::RevokedToken make_revoked_token(const pb::TokenClaims& claims) {
   token.set_lifetime_s(Duration(token.expiry_time_ns()) / 1s -
                        Duration(claims.issue_time_ns()) / 1s + 1);
   return token;
+}
+
+std::vector<pb::TokenClaims> list_job_tokens(const pb::Principal& user, int64_t time_ns) {
+  std::vector<pb::TokenClaims> tokens;
+  for (const pb::TokenClaims& token : user.job_tokens()) {
+    if (token.renewal_limit_ns() > time_ns && !is_token_revoked(user, token))
+      tokens.push_back(token);
+  }
+  return tokens;
 }
 
 void Directory::put(pb::Principal principal) {
@@ -141,6 +164,7 @@ Result<Identity> Directory::resolve_claims(const pb::TokenClaims& claims) const 
   Identity identity = make_identity(extended_claims);
   const std::vector<PrincipalId> system_groups = std::exchange(identity.groups, {});
   std::ranges::set_union(system_groups, groups, std::back_inserter(identity.groups));
+  if (claims.has_gateway()) TRY(check_gateway_limits(*this, claims, identity));
   return identity;
 }
 

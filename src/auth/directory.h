@@ -18,6 +18,8 @@ constexpr bool is_automatic_id(int32_t id) { return id > -(INT32_MAX / 2) && id 
 // Whether the token is invalid for good. Disabling `user` can be undone, so it does not count.
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims);
 pb::RevokedToken make_revoked_token(const pb::TokenClaims& claims);
+// Those that are neither revoked nor past their renewal limit at `time_ns`.
+std::vector<pb::TokenClaims> list_job_tokens(const pb::Principal& user, int64_t time_ns);
 
 // Not thread-safe. A returned pointer is valid until the record is replaced.
 class Directory {
@@ -40,8 +42,8 @@ class Directory {
   Result<pb::TokenClaims> make_claims(const std::string& user_name) const;
 
   // Adds groups and their roles to verified claims. kUnauthenticated if the user is disabled or
-  // removed, or the token is revoked. A user without a record is newer than this copy of the
-  // directory, and has no groups.
+  // removed, the token is revoked, or a gateway holds it for a user with a role. A user without a
+  // record is newer than this copy of the directory, and has no groups.
   Result<Identity> resolve_claims(const pb::TokenClaims& claims) const;
 
  private:

@@ -22,6 +22,9 @@ inline constexpr PrincipalId kAnonymousUser{32766};
 inline constexpr PrincipalId kInitialAdministrator{1};  // "admin"
 inline constexpr PrincipalId kServerUser{INT32_MAX};    // Every server. `name` tells them apart.
 
+// How a token was obtained, where that limits what it allows.
+enum class Delegation { kNone, kJob, kGateway };
+
 // Immutable once it is shared.
 struct Identity {
   PrincipalId user = kAnonymousUser;
@@ -30,6 +33,11 @@ struct Identity {
   uint32_t role_mask = 1U << pb::ROLE_ANYONE;
   int64_t expiry_time_ns = INT64_MAX;
   uint64_t token_key_id = 0;  // Only a DirectoryAuthenticator sets it.
+  // These three are as in pb::TokenClaims.
+  uint64_t token_id = 0;
+  uint32_t token_epoch = 0;
+  int64_t offline_issue_time_ns = 0;
+  Delegation delegation = Delegation::kNone;
 
   bool operator==(const Identity&) const = default;
   bool has_role(pb::Role role) const { return (role_mask >> role & 1U) != 0; }

@@ -58,13 +58,21 @@ Result<ParsedToken> parse_token(std::string_view token) {
   return parsed;
 }
 
+// Servers before 0.7.0 would ignore claims.gateway, and with it the token's limits. The prefix
+// makes them refuse the signature. It is no valid protobuf field, so it cannot be moved into the
+// claims.
+std::string get_signed_bytes(const pb::SignedToken& token, const pb::TokenClaims& claims) {
+  return (claims.has_gateway() ? "gateway" : "") + token.claims();
+}
+
 // libsodium takes half the time of OpenSSL 3.0, which matters when all clients reconnect at once.
-bool has_valid_signature(const pb::SignedToken& token, const Key& key) {
+bool has_valid_signature(const ParsedToken& token, const Key& key) {
   CHECK(sodium_init() >= 0);
+  const std::string& signature = token.envelope.signature();
+  const std::string bytes = get_signed_bytes(token.envelope, token.claims);
   const Result<std::string> public_key = get_raw_public_key(key);
-  return public_key && token.signature().size() == kSignatureBytes &&
-         crypto_sign_ed25519_verify_detached(get_bytes(token.signature()),
-                                             get_bytes(token.claims()), token.claims().size(),
+  return public_key && signature.size() == kSignatureBytes &&
+         crypto_sign_ed25519_verify_detached(get_bytes(signature), get_bytes(bytes), bytes.size(),
                                              get_bytes(*public_key)) == 0;
 }
 
@@ -81,6 +89,8 @@ std::string TokenSigner::issue_token(pb::TokenClaims claims, Duration lifetime) 
   if (claims.token_id() == 0) claims.set_token_id(generate_random_id());
   claims.set_issue_time_ns(get_wall_time_ns());
   claims.set_expiry_time_ns(claims.issue_time_ns() + lifetime.count());
+  if (claims.renewal_limit_ns() != 0)
+    claims.set_expiry_time_ns(std::min(claims.expiry_time_ns(), claims.renewal_limit_ns()));
 
   pb::SignedToken token;
   token.set_claims(claims.SerializeAsString());
@@ -89,8 +99,8 @@ std::string TokenSigner::issue_token(pb::TokenClaims claims, Duration lifetime) 
   size_t size = sizeof(signature);
   const DigestContext context(EVP_MD_CTX_new());
   CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) == 1);
-  CHECK(EVP_DigestSign(context.get(), signature, &size, get_bytes(token.claims()),
-                       token.claims().size()) == 1);
+  const std::string bytes = get_signed_bytes(token, claims);
+  CHECK(EVP_DigestSign(context.get(), signature, &size, get_bytes(bytes), bytes.size()) == 1);
   token.set_signature(signature, size);
   return std::string(kTokenPrefix) + boost::algorithm::hex_lower(token.SerializeAsString());
 }
@@ -136,7 +146,7 @@ Result<pb::TokenClaims> TokenVerifier::verify_signature(std::string_view token,
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
   const auto key = keys_by_id_.find(parsed.envelope.key_id());
   if (parsed.claims.cell() != cell_ || key == keys_by_id_.end() ||
-      !has_valid_signature(parsed.envelope, key->second)) {
+      !has_valid_signature(parsed, key->second)) {
     return make_error(ErrorCode::kUnauthenticated, "the token was not signed by cell {}", cell_);
   }
   if (parsed.claims.invited_roles().empty() != (kind == TokenKind::kAccess)) {
@@ -170,8 +180,14 @@ Identity make_identity(const pb::TokenClaims& claims) {
   Identity identity{.user = PrincipalId{claims.user()},
                     .name = claims.name(),
                     .groups = {kAuthenticatedUsersGroup, kAnyUserGroup},
-                    .expiry_time_ns = claims.expiry_time_ns()};
+                    .expiry_time_ns = claims.expiry_time_ns(),
+                    .token_id = claims.token_id(),
+                    .token_epoch = claims.epoch(),
+                    .offline_issue_time_ns = claims.offline_issue_time_ns()};
+  if (!claims.job_name().empty()) identity.delegation = Delegation::kJob;
+  if (claims.has_gateway()) identity.delegation = Delegation::kGateway;
   identity.role_mask |= 1U << pb::ROLE_USER;
+  if (claims.is_gateway()) identity.role_mask |= 1U << pb::ROLE_GATEWAY;
   for (const int role : claims.roles()) {
     if (pb::Role_IsValid(role)) identity.role_mask |= 1U << role;
   }
@@ -180,6 +196,16 @@ Identity make_identity(const pb::TokenClaims& claims) {
     identity.groups.insert(identity.groups.begin(), kAdministratorsGroup);
   }
   return identity;
+}
+
+pb::TokenClaims get_revocation_claims(const Identity& identity) {
+  pb::TokenClaims claims;
+  claims.set_user(std::to_underlying(identity.user));
+  claims.set_name(identity.name);
+  claims.set_token_id(identity.token_id);
+  claims.set_epoch(identity.token_epoch);
+  claims.set_offline_issue_time_ns(identity.offline_issue_time_ns);
+  return claims;
 }
 
 int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims) {

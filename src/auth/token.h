@@ -20,7 +20,8 @@ class TokenSigner {
  public:
   static Result<TokenSigner> create(std::string cell, std::string_view private_key_pem);
 
-  // Fills in the cell and the times, and the token ID unless it is set.
+  // Fills in the cell and the times, and the token ID unless it is set. A renewal limit caps the
+  // expiry.
   std::string issue_token(pb::TokenClaims claims, Duration lifetime) const;
   uint64_t get_key_id() const;
 
@@ -62,6 +63,9 @@ Result<uint64_t> get_public_key_id(std::string_view public_key_pem);
 
 // The identity that `claims` prove without the user database.
 Identity make_identity(const pb::TokenClaims& claims);
+
+// Those claims of the identity's token that decide whether it is revoked.
+pb::TokenClaims get_revocation_claims(const Identity& identity);
 
 // When the last renewal of the token expires.
 int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims);

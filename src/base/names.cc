@@ -41,6 +41,8 @@ Result<> validate_user_name(std::string_view name) { return validate_name("user"
 
 Result<> validate_group_name(std::string_view name) { return validate_name("group", name, "@/:"); }
 
+Result<> validate_job_name(std::string_view name) { return validate_name("job token", name, ""); }
+
 std::string make_recovered_name(int64_t id) { return fmt::format("recovered.{}", id); }
 
 }  // namespace cellfs

@@ -9,6 +9,7 @@ namespace cellfs {
 Result<> validate_volume_name(std::string_view name);
 Result<> validate_user_name(std::string_view name);
 Result<> validate_group_name(std::string_view name);
+Result<> validate_job_name(std::string_view name);
 
 // For a volume, user or group whose name is taken when a lost database is recovered.
 std::string make_recovered_name(int64_t id);

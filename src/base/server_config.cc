@@ -34,12 +34,18 @@ Result<LocationServerConfig> read_location_server_config(const ConfigTable& pare
       .keytab_file = table.get_path("kerberos_keytab_file", Path()),
       .realms = table.get_strings("kerberos_realms"),
       .login_lifetime = table.get_duration("login_lifetime", 24h),
-      .renewal_limit = table.get_duration("login_renewal_limit", std::chrono::days(30))};
+      .renewal_limit = table.get_duration("login_renewal_limit", std::chrono::days(30)),
+      .job_token_limit = table.get_duration("job_token_limit", std::chrono::days(30)),
+      .gateway_token_lifetime = table.get_duration("gateway_token_lifetime", 1h)};
   config.thread_count =
       table.get_integer("thread_count", 1, 256, std::min<size_t>(4, get_cpu_count()));
   config.max_temporary_replica_count = table.get_integer("max_temporary_replica_count", 0, 48, 28);
   config.temporary_replica_idle_timeout =
       table.get_duration("temporary_replica_idle_timeout", 2min);
+  if (config.job_token_limit > std::chrono::years(30))
+    table.reject_value("job_token_limit", "expected at most 30 years");
+  if (config.gateway_token_lifetime < 1s || config.gateway_token_lifetime > 24h)
+    table.reject_value("gateway_token_lifetime", "expected 1s to 24h");
   TRY(table.check_keys());
   return config;
 }

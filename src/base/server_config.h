@@ -29,6 +29,8 @@ struct LocationServerConfig {
   std::vector<std::string> realms;  // Accepted in addition to the service's own.
   Duration login_lifetime;
   Duration renewal_limit;
+  Duration job_token_limit;  // Including renewals.
+  Duration gateway_token_lifetime;
   size_t max_temporary_replica_count = 0;  // Of one volume.
   Duration temporary_replica_idle_timeout{};
 };

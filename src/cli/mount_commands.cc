@@ -121,6 +121,7 @@ class Mount : public Command {
     arguments.add_flag("--no-wait", skips_wait_, "Mount without contacting the cell first");
     arguments.add_flag("--shared", is_shared_,
                        "Let every local user act with this token, limited only by mode bits");
+    arguments.add_flag("--samba", serves_samba_, "For `cellfs gateway connect`");
   }
 
   Result<> execute(const GlobalOptions& global_options) override {
@@ -157,7 +158,7 @@ class Mount : public Command {
  private:
   Result<mount::MountOptions> make_options(const GlobalOptions& global_options,
                                            const Config& config) const {
-    TRY_ASSIGN(mount::MountOptions options, mount::read_mount_options(config));
+    TRY_ASSIGN(mount::MountOptions options, mount::read_mount_options(config, serves_samba_));
     options.directory = directory_;
     options.volume = volume_;
     options.cache_directory = std::filesystem::absolute(
@@ -188,6 +189,7 @@ class Mount : public Command {
   bool is_foreground_ = false;
   bool skips_wait_ = false;
   bool is_shared_ = false;
+  bool serves_samba_ = false;
 };
 
 class Unmount : public Command {

@@ -12,6 +12,8 @@ class IssueToken : public CellCommand {
     arguments.add_required("USER", user_, "The user");
     arguments.add_required("--output", output_path_, "The token file to write, with mode 0600");
     arguments.add_optional("--lifetime", lifetime_, "Default: 30d");
+    arguments.add_flag("--gateway", is_gateway_,
+                       "The token can obtain tokens for all ordinary users");
   }
 
   Task<Result<>> run(Context& context) override {
@@ -22,14 +24,20 @@ class IssueToken : public CellCommand {
     pb::IssueTokens::Request request;
     request.add_users(user_);
     request.set_lifetime_s(lifetime_ / 1s);
+    request.set_is_gateway(is_gateway_);
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::IssueTokens>(
                                         request, context.get_deadline()));
+    if (reply.claims(0).is_gateway() != is_gateway_) {
+      co_return make_error(ErrorCode::kUnsupportedVersion,
+                           "--gateway needs release 0.7.0 on every server");
+    }
     co_return client::write_token_file(output_path_, reply.tokens(0));
   }
 
   std::string user_;
   Path output_path_;
   Duration lifetime_ = std::chrono::days(30);
+  bool is_gateway_ = false;
 };
 
 class RevokeToken : public CellCommand {

@@ -2,17 +2,23 @@
 
 #include "auth/kerberos.h"
 #include "base/log.h"
+#include "base/names.h"
+#include "base/random.h"
 #include "base/repeated_field.h"
+#include "base/units.h"
 
 namespace cellfs::location {
 namespace {
 
 constexpr Duration kDefaultTokenLifetime = std::chrono::days(30);
+constexpr Duration kDefaultJobTokenLifetime = std::chrono::days(7);
+constexpr uint32_t kJobTokenRuleVersion = 7;
 constexpr Duration kInvitationLifetime = 24h;
 constexpr Duration kServerTokenLifetime = std::chrono::years(10);
 
-using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::LogOut,
-                                     pb::InviteServer, pb::EnrolServer, pb::ListTokenKeys>;
+using CredentialMethods =
+    MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::LogOut, pb::InviteServer,
+               pb::EnrolServer, pb::ListTokenKeys, pb::IssueJobToken, pb::IssueGatewayToken>;
 
 Result<std::string> get_client_name(const CellConfig& cell, const LocationServerConfig& options,
                                     const auth::KerberosContext& context) {
@@ -99,15 +105,67 @@ Task<Reply<pb::IssueTokens>> CredentialService::serve(rpc::Call& call,
                                                       pb::IssueTokens::Request request) {
   const Duration lifetime =
       request.lifetime_s() != 0 ? request.lifetime_s() * 1s : kDefaultTokenLifetime;
+  const bool is_gateway = request.is_gateway();
   CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::IssueTokens>(
                                 call.get_identity(), std::move(request), call.get_deadline()));
   co_return co_await run_on_pool([&]() -> Reply<pb::IssueTokens> {
     TRY_ASSIGN(const auth::TokenSigner signer, load_trusted_signer());
-    for (const pb::TokenClaims& claims : reply.claims()) {
+    for (pb::TokenClaims& claims : *reply.mutable_claims()) {
+      claims.set_is_gateway(is_gateway);
       reply.add_tokens(signer.issue_token(claims, lifetime));
     }
     return std::move(reply);
   });
+}
+
+Task<Reply<pb::IssueJobToken>> CredentialService::serve(rpc::Call& call,
+                                                        pb::IssueJobToken::Request request) {
+  const auth::Identity& caller = call.get_identity();
+  // A chain of job tokens would outlast job_token_limit.
+  if (caller.delegation == auth::Delegation::kJob)
+    co_return make_error(ErrorCode::kNotPermitted, "a job token cannot issue another: log in");
+  CO_TRY(validate_job_name(request.job_name()));
+  const Duration limit =
+      request.renewal_limit_s() != 0 ? request.renewal_limit_s() * 1s : options_.job_token_limit;
+  const Duration lifetime = request.lifetime_s() != 0 ? request.lifetime_s() * 1s
+                                                      : std::min(kDefaultJobTokenLifetime, limit);
+  if (limit < 1s || std::max(limit, lifetime) > options_.job_token_limit) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "the cell's job_token_limit allows a job token to last until {}",
+                         format_wall_time(get_wall_time_ns() + options_.job_token_limit.count()));
+  }
+  if (lifetime > limit)
+    co_return make_error(ErrorCode::kInvalidArgument, "the lifetime exceeds the renewal limit");
+  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  if (get_common_rule_version(replica_.get_database()) < kJobTokenRuleVersion) {
+    co_return make_error(ErrorCode::kUnsupportedVersion,
+                         "job tokens need release 0.7.0 on every location server");
+  }
+  request.set_renewal_limit_s(limit / 1s);
+  request.set_token_id(generate_random_id());
+  *request.mutable_caller() = auth::get_revocation_claims(caller);
+  CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::IssueJobToken>(
+                                caller, std::move(request), call.get_deadline()));
+  CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(reply.claims(), lifetime));
+  co_return reply;
+}
+
+// This member may have missed a change. Every server applies it to the token at each use.
+Task<Reply<pb::IssueGatewayToken>> CredentialService::serve(
+    rpc::Call& call, pb::IssueGatewayToken::Request request) {
+  CO_TRY(validate_user_name(request.user()));
+  if (!replica_.get_database().directory.find_by_name(request.user()))
+    std::ignore = co_await replica_.synchronize(call.get_deadline());
+  CO_TRY_ASSIGN(pb::TokenClaims claims,
+                replica_.get_database().directory.make_claims(request.user()));
+  *claims.mutable_gateway() = auth::get_revocation_claims(call.get_identity());
+  // kUnauthenticated would be taken for a refusal of the gateway's own token.
+  if (const auto identity = replica_.get_database().directory.resolve_claims(claims); !identity)
+    co_return make_error(ErrorCode::kNotPermitted, "{}", identity.error().message);
+  pb::IssueGatewayToken::Reply reply;
+  CO_TRY_ASSIGN(*reply.mutable_token(),
+                co_await sign_token(claims, options_.gateway_token_lifetime));
+  co_return reply;
 }
 
 // Logins and renewals work without a majority. A revocation that this member has missed also covers
@@ -128,7 +186,8 @@ Task<Reply<pb::LogIn>> CredentialService::serve(rpc::Call& call, pb::LogIn::Requ
   CO_TRY_ASSIGN(const std::string name,
                 map_client_name(replica_.get_database().directory, client_name));
   CO_TRY_ASSIGN(pb::TokenClaims claims, replica_.get_database().directory.make_claims(name));
-  claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
+  if (options_.renewal_limit > options_.login_lifetime)
+    claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
   pb::LogIn::Reply reply;
   CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(claims, options_.login_lifetime));
   log_info("{}@{} logged in as {}", client_name, context.client.realm, name);
@@ -142,8 +201,9 @@ Task<Reply<pb::RenewToken>> CredentialService::serve(rpc::Call& /*call*/,
   if (claims.renewal_limit_ns() <= claims.expiry_time_ns()) {
     co_return make_error(ErrorCode::kNotPermitted, "the token cannot be renewed: log in again");
   }
-  const Duration lifetime =
-      std::min(options_.login_lifetime, Duration(claims.renewal_limit_ns() - get_wall_time_ns()));
+  const Duration lifetime = claims.job_name().empty()
+                                ? options_.login_lifetime
+                                : Duration(claims.expiry_time_ns() - claims.issue_time_ns());
   pb::RenewToken::Reply reply;
   CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(claims, lifetime));
   co_return reply;

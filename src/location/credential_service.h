@@ -24,6 +24,8 @@ class CredentialService {
 
  private:
   Task<Reply<pb::IssueTokens>> serve(rpc::Call& call, pb::IssueTokens::Request request);
+  Task<Reply<pb::IssueJobToken>> serve(rpc::Call& call, pb::IssueJobToken::Request request);
+  Task<Reply<pb::IssueGatewayToken>> serve(rpc::Call& call, pb::IssueGatewayToken::Request request);
   Task<Reply<pb::LogIn>> serve(rpc::Call& call, pb::LogIn::Request request);
   Task<Reply<pb::RenewToken>> serve(rpc::Call& call, pb::RenewToken::Request request);
   Task<Reply<pb::LogOut>> serve(rpc::Call& call, pb::LogOut::Request request);

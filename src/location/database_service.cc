@@ -195,6 +195,11 @@ void DatabaseService::release_call(PrincipalId user, size_t request_bytes) {
 Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity& caller,
                                                            pb::Command command,
                                                            TimePoint deadline) {
+  // An owner of a group could otherwise pass on the group's role, and a maintainer could release.
+  if (caller.delegation == auth::Delegation::kGateway) {
+    co_return make_error(ErrorCode::kAccessDenied,
+                         "a token from a gateway cannot change groups, tokens or volumes");
+  }
   if (!can_start_recovery(caller, command))
     CO_TRY(co_await rollback_guard_.prepare_change(caller, deadline));
   command.set_user(std::to_underlying(caller.user));

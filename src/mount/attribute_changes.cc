@@ -15,7 +15,7 @@ bool changes_ownership(const pb::AttributeChanges& changes) {
 bool can_accompany_write(const MountState& mount, const Node& node,
                          const pb::AttributeChanges& changes) {
   return !changes.has_size() && !changes_ownership(changes) &&
-         node.attributes.st_uid == mount.owners.local_user;
+         node.attributes.st_uid == mount.owners.local_user && !mount.owners.shows_only_local_user;
 }
 
 Task<Result<client::Status>> send_changes(Request& request, NodePointer node,

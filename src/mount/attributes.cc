@@ -58,7 +58,8 @@ struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
   result.st_ino = inode_number;
   result.st_mode = to_type_bits(attributes.type()) | (attributes.mode() & ALLPERMS);
   result.st_nlink = attributes.link_count();
-  result.st_uid = owners.map_owner(attributes.owner());
+  result.st_uid =
+      owners.shows_only_local_user ? owners.local_user : owners.map_owner(attributes.owner());
   result.st_gid = attributes.group();
   result.st_rdev = attributes.device_number();
   result.st_size =

@@ -17,6 +17,8 @@ struct OwnerMap {
 
   uint32_t cell_user = 0;
   uid_t local_user = 0;
+  // Samba applies the mode bits itself, and would deny what an ACL allows on others' files.
+  bool shows_only_local_user = false;
 };
 
 mode_t to_type_bits(pb::FileType type);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxPlatformNames = 32;
 constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
+constexpr Duration kSambaOutageTimeout = 50s;  // Windows drops the connection after 60 s.
 
 // The second name is the one that AFS uses, for imported software trees.
 std::vector<std::string> get_default_platform_names() {
@@ -31,14 +32,17 @@ bool is_valid_name(const std::string& name) {
 
 }  // namespace
 
-Result<MountOptions> read_mount_options(const Config& config) {
+Result<MountOptions> read_mount_options(const Config& config, bool serves_samba) {
   const ConfigTable table = config.root.get_table("mount");
   MountOptions options{
-      .memory_cache_bytes = table.get_size("memory_cache_size", 256 * kMiB),
+      .serves_samba = serves_samba,
+      .memory_cache_bytes = table.get_size("memory_cache_size", (serves_samba ? 32 : 256) * kMiB),
       .disk_cache_bytes = table.get_size("disk_cache_size", kGiB),
       .read_ahead_bytes = table.get_size("read_ahead_size", kMaxReadAheadBytes),
-      .outage_timeout = table.get_duration("outage_timeout", client::kNoTimeout),
-      .busy_poll_duration = table.get_duration("busy_poll", get_cpu_count() > 1 ? 100us : 0us),
+      .outage_timeout = table.get_duration("outage_timeout",
+                                           serves_samba ? kSambaOutageTimeout : client::kNoTimeout),
+      .busy_poll_duration =
+          table.get_duration("busy_poll", get_cpu_count() > 1 && !serves_samba ? 100us : 0us),
       .suspend_marker = table.get_string("suspend_marker", "/run/cellfs-sleep"),
       .platform_names = table.get_strings("platform_names")};
   if (options.memory_cache_bytes < 4 * kMiB) {

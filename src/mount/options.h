@@ -14,6 +14,9 @@ struct MountOptions {
   Path cache_directory;
   Path token_file;
   bool is_shared = false;  // Admits every local user, with this mount's token.
+  // For a gateway: writes are synchronous, no data reaches the local disk, all files show the local
+  // user as their owner, and OldFiles names snapshots by their times.
+  bool serves_samba = false;
 
   uint64_t memory_cache_bytes = 0;
   uint64_t disk_cache_bytes = 0;
@@ -25,6 +28,6 @@ struct MountOptions {
 };
 
 // Reads the section [mount].
-Result<MountOptions> read_mount_options(const Config& config);
+Result<MountOptions> read_mount_options(const Config& config, bool serves_samba = false);
 
 }  // namespace cellfs::mount

@@ -14,7 +14,7 @@ OPERATORS = ADMINISTRATORS | {"operator"}
 BACKUP = ADMINISTRATORS | {"backup"}
 MEMBERS = {"location_server"}
 SERVERS = MEMBERS | {"file_server"}
-USERS = OPERATORS | BACKUP | SERVERS | {"user"}
+USERS = OPERATORS | BACKUP | SERVERS | {"user", "gateway"}
 ANYONE = USERS | {"anonymous"}
 INVALID_CALLERS = {"expired", "forged", "other_cell", "revoked", "disabled", "invitation"}
 
@@ -47,6 +47,8 @@ TABLE = [
     (OPERATORS, "RemoveVolume SetStandby SetStandbyDefault GetProtectionStatus"),
     (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
     (OPERATORS, "ChangeTemporaryReplicas ApplyPlan"),
+    (USERS, "IssueJobToken"),
+    ({"gateway"}, "IssueGatewayToken"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),
     (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords SkipLostNumbers"),
@@ -83,6 +85,7 @@ def cell(start_module_cell):
 def token_files(cell, start_module_cell):
     files = {name: create_user(cell, name) for name in ("revoked", "disabled", "user")}
     files["expired"] = create_user(cell, "expired", "--lifetime", "1s")
+    files["gateway"] = create_user(cell, "gateway", "--gateway")
     cell.run("user", "revoke", "revoked")
     cell.run("user", "disable", "disabled")
     groups = {"backup": "backup", "administrator": "administrators", "operator": "operators"}

@@ -68,6 +68,8 @@ Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
                                     const pb::ReturnPrincipals::Request& request);
 Reply<pb::IssueTokens> execute(const Transaction& transaction,
                                const pb::IssueTokens::Request& request);
+Reply<pb::IssueJobToken> execute(const Transaction& transaction,
+                                 const pb::IssueJobToken::Request& request);
 Reply<pb::InviteServer> execute(const Transaction& transaction,
                                 const pb::InviteServer::Request& request);
 Reply<pb::RevokeServer> execute(const Transaction& transaction,
@@ -100,7 +102,7 @@ using WriteMethods =
                pb::UpdateTokenKeys, pb::ImportDatabase, pb::SetStandby, pb::SetStandbyDefault,
                pb::ProposeStandbyChanges, pb::ReturnPrincipals>;
 // Their replies hold claims. The member that received the call signs them, so no token is stored.
-using SigningWriteMethods = MethodList<pb::IssueTokens, pb::InviteServer>;
+using SigningWriteMethods = MethodList<pb::IssueTokens, pb::IssueJobToken, pb::InviteServer>;
 // Only members issue these, so no server has a handler for them.
 using InternalWriteMethods =
     MethodList<pb::ChangeTemporaryReplicas, pb::ApplyPlan, pb::SkipLostNumbers>;

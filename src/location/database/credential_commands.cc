@@ -7,6 +7,7 @@ namespace cellfs::location {
 namespace {
 
 constexpr int kMaxAddedKeyCount = 16;
+constexpr size_t kMaxJobTokenCount = 100;  // Of one user.
 
 // Retiring the key of the members' own tokens would end the majority that is needed to undo it.
 Result<> check_key_is_unused(const Transaction& transaction, uint64_t key_id) {
@@ -88,6 +89,42 @@ Reply<pb::IssueTokens> execute(const Transaction& transaction,
   for (const std::string& name : request.users()) {
     TRY_ASSIGN(*reply.add_claims(), transaction.database.directory.make_claims(name));
   }
+  return reply;
+}
+
+Reply<pb::IssueJobToken> execute(const Transaction& transaction,
+                                 const pb::IssueJobToken::Request& request) {
+  const auth::Directory& directory = transaction.database.directory;
+  const pb::TokenClaims& caller = request.caller();
+  const pb::Principal* stored = directory.find_by_id(caller.user());
+  if (!stored || stored->name() != caller.name())
+    return make_error(ErrorCode::kNotPermitted, "{} is not a user", caller.name());
+  // The member that authenticated the caller may not have had the revocation yet.
+  TRY(directory.resolve_claims(caller));
+  pb::IssueJobToken::Reply reply;
+  pb::TokenClaims& claims = *reply.mutable_claims();
+  TRY_ASSIGN(claims, directory.make_claims(caller.name()));
+  const int64_t time_ns = transaction.command.time_ns();
+  claims.set_job_name(request.job_name());
+  claims.set_token_id(request.token_id());
+  claims.set_issue_time_ns(time_ns);
+  claims.set_renewal_limit_ns(time_ns + Duration(request.renewal_limit_s() * 1s).count());
+
+  std::vector<pb::TokenClaims> tokens = auth::list_job_tokens(*stored, time_ns);
+  if (find_element(tokens, request.job_name(), &pb::TokenClaims::job_name)) {
+    return make_error(ErrorCode::kExists,
+                      "{} has a job token named {}: revoke it, or choose another name",
+                      caller.name(), request.job_name());
+  }
+  if (tokens.size() >= kMaxJobTokenCount) {
+    return make_error(ErrorCode::kQuotaExceeded,
+                      "{} has {} job tokens: revoke one, or give several jobs the same token",
+                      caller.name(), kMaxJobTokenCount);
+  }
+  tokens.push_back(claims);
+  pb::Principal user = *stored;
+  user.mutable_job_tokens()->Assign(tokens.begin(), tokens.end());
+  store_principal(transaction.database, std::move(user));
   return reply;
 }
 

@@ -68,6 +68,7 @@ Reply<pb::ListPrincipals> answer(const Query& query, const pb::ListPrincipals::R
       pb::Principal& listed = *reply.add_principals() = copy_for_caller(query.caller, principal);
       listed.clear_groups();
       listed.clear_revoked_tokens();
+      listed.clear_job_tokens();
     }
   }
   reply.set_is_complete(position == ids.end());

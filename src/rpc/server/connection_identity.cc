@@ -20,6 +20,8 @@ const char* describe_role(int role) {
       return "servers";
     case pb::ROLE_LOCATION:
       return "location servers";
+    case pb::ROLE_GATEWAY:
+      return "gateways";
     default:
       return "users who are logged in";
   }

@@ -1,0 +1,1 @@
+cellfs_add_library(gateway cellfs_mount)
