@@ -206,6 +206,8 @@ bool Client::has_refused_token() {
   return !state_->check_login() && !state_->refused_token.empty();
 }
 
+WriteBehind* Client::get_write_behind() const { return state_->write_behind.get(); }
+
 size_t Client::get_view_count() const { return state_->volumes.size(); }
 
 LocationCache& Client::get_locations() const { return *state_->locations; }

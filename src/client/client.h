@@ -18,6 +18,7 @@ namespace cellfs::client {
 class DiskCache;
 class SharedResult;
 struct ClientState;
+struct LostChanges;
 
 struct ClientOptions {
   // Of an operation without a deadline, retries included. It restarts while a transfer progresses.
@@ -41,6 +42,10 @@ struct ClientOptions {
   bool reads_anonymously_after_expiry = false;
   Path token_file;                    // If it is set, a new token in this file is adopted.
   CacheObserver* observer = nullptr;  // Must outlive the Client.
+  // Enables write-behind, and gets the changes that will never reach the server. It is off by
+  // default, because a crash of the client loses changes that have returned. It makes serial
+  // changes independent of the round trip: see journal/write-behind.md.
+  std::function<Task<>(LostChanges)> save_lost_changes;
   // Replaces channel.start_call for file calls, so that a load generator can time or misbehave.
   std::function<void(rpc::Channel& channel, const pb::MethodDeclaration& method,
                      const rpc::Message& request, TimePoint deadline,
@@ -127,6 +132,9 @@ class Client {
   // Completes mutations of `inodes` whose replies lacked is_acknowledged.
   Task<Result<>> await_acknowledgement(View view, std::vector<InodeId> inodes,
                                        CallOptions options = {});
+
+  // See client/write_behind/write_behind.h. Null unless ClientOptions::save_lost_changes is set.
+  class WriteBehind* get_write_behind() const;
 
   // Waits for background operations on `view` as long as an operation with `options` would.
   Task<Result<>> await_result(View view, SharedResult result, CallOptions options);

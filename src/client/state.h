@@ -179,6 +179,8 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   uint64_t last_sequence = 0;
   uint64_t abandoned_sequence = 0;
 
+  std::shared_ptr<class WriteBehind> write_behind;  // Null unless it is enabled.
+
   std::set<VolumeState*> held_volumes;  // Those with open files or closed orphans.
   bool is_renewing_holds = false;
 };

@@ -127,6 +127,7 @@ struct CallOptions {
   // A cancelled mutation returns only when the server has answered it or can no longer begin it.
   bool fences_cancelled_mutation = false;
   bool requires_callback = false;   // See pb::ReadHeader.
+  bool bypasses_backlog = false;    // Only client/write_behind sets it.
   bool shares_cached_data = false;  // Saves a copy. See ReadResult.
   // The deadline is at least this long after a transfer with the volume's servers last progressed.
   Duration stall_timeout{};

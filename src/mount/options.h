@@ -17,6 +17,7 @@ struct MountOptions {
   // For a gateway: writes are synchronous, no data reaches the local disk, all files show the local
   // user as their owner, and OldFiles names snapshots by their times.
   bool serves_samba = false;
+  bool writes_behind = false;  // See ClientOptions::save_lost_changes.
 
   uint64_t memory_cache_bytes = 0;
   uint64_t disk_cache_bytes = 0;

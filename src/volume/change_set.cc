@@ -17,6 +17,16 @@ pb::VolumeMetadata& ChangeSet::edit_metadata() {
   return *metadata_;
 }
 
+// The server itself may have changed the inode without the knowledge of the stamp's client.
+uint64_t ChangeSet::raise_inode_version(InodeId inode) {
+  const uint64_t volume_version = raise_version();
+  if (stamp_.version == 0) return volume_version;
+  const Change& change = changes_.at({NodeKey::for_inode(inode)});
+  if (change.before && change.before->attributes().version() >= stamp_.version)
+    return volume_version;
+  return std::max(stamp_.version, change.after->attributes().version());
+}
+
 Result<> ChangeSet::check_removal_space(const pb::Node& node) const {
   const auto& snapshots = get_metadata().snapshots();
   const bool is_retained = !snapshots.empty() && node.birth_epoch() <= snapshots.rbegin()->id();

@@ -17,7 +17,7 @@ class ChangeSet final : public NodeSource {
 
   VolumeState& get_state() const { return state_; }
   ReadMode get_read_mode() const { return mode_; }
-  int64_t get_time_ns() const { return time_ns_; }
+  int64_t get_time_ns() const { return stamp_.time_ns; }
   store::Batch& get_batch() { return batch_; }
   size_t get_change_count() const { return changes_.size(); }
   Result<> check_space(store::SpaceUse use) const {
@@ -34,7 +34,13 @@ class ChangeSet final : public NodeSource {
   VolumeUsage& get_usage() { return usage_; }
   const VolumeUsage& get_usage() const { return usage_; }
   // Raises the volume's version, once, and returns it.
-  uint64_t raise_version() { return usage_.version = initial_info_.usage.version + 1; }
+  uint64_t raise_version() {
+    return usage_.version = std::max(initial_info_.usage.version + 1, stamp_.version);
+  }
+  // The same, but returns the version for `inode`, which the transaction has edited.
+  uint64_t raise_inode_version(InodeId inode);
+  const ChangeStamp& get_stamp() const { return stamp_; }
+  void set_stamp(const ChangeStamp& stamp) { stamp_ = stamp; }
 
   // Changes of the contents, which snapshots do not see.
   Result<NodePtr> get_node(NodeKey key) override;
@@ -90,7 +96,7 @@ class ChangeSet final : public NodeSource {
   const VolumeInfo& initial_info_;
   VolumeUsage usage_;
   const ReadMode mode_;
-  const int64_t time_ns_ = get_wall_time_ns();
+  ChangeStamp stamp_{.time_ns = get_wall_time_ns()};
 
   std::shared_ptr<pb::VolumeMetadata> metadata_;  // Null while it is unchanged.
   std::map<VersionKey, Change> changes_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/busy_error.h"
+#include "base/write_behind_limits.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
 
@@ -24,7 +25,7 @@ Result<pb::Node*> touch_inode(ChangeSet& changes, InodeId inode) {
   }
   TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(inode)));
   if (!node->has_attributes()) return make_missing_inode_error(inode);
-  node->mutable_attributes()->set_version(changes.raise_version());
+  node->mutable_attributes()->set_version(changes.raise_inode_version(inode));
   node->mutable_attributes()->set_change_time_ns(changes.get_time_ns());
   return node;
 }
@@ -74,6 +75,10 @@ Result<> erase_inode(ChangeSet& changes, InodeId inode) {
 
 Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, std::string value) {
   const NodeKey key = NodeKey::for_record(table, id);
+  if (table == RecordTable::kLocks && InodeId{id} == kVolumeLeaseInode &&
+      changes.get_metadata().has_volume_lease() == value.empty()) {
+    changes.edit_metadata().set_has_volume_lease(!value.empty());
+  }
   if (value.empty()) return changes.erase_node(key);
   TRY_ASSIGN(pb::Node* const node, changes.edit_node(key));
   node->set_record(std::move(value));

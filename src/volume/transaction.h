@@ -15,6 +15,7 @@ struct NewInode {
   int32_t group = 0;
   std::string_view target;  // Of a symlink or mount point.
   uint32_t device_number = 0;
+  InodeId reserved_inode{};  // From reserve_inodes, and unused. Default: the next number.
 };
 
 // Usage that does not count against the quotas.
@@ -49,6 +50,14 @@ class Transaction {
     credit_.byte_count += credit.byte_count;
     credit_.file_count += credit.file_count;
   }
+  // For the following changes.
+  void set_stamp(const ChangeStamp& stamp);
+  // Returns the first of `count` consecutive numbers.
+  InodeId reserve_inodes(uint64_t count);
+  // The volume's version before the latest uninterrupted series of one session's mutations.
+  uint64_t get_foreign_version() const;
+  // Those of durable lock records. It needs a worker thread.
+  Result<std::vector<InodeId>> list_locked_inodes() const;
   Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
   Result<AclPath> get_acl_path(InodeId directory);
   // Whether `directory` is `ancestor` or below it.

@@ -168,7 +168,8 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
                       quota);
   }
   const uint64_t previous_bytes = get_usage().used_bytes;
-  const InodeId id{get_usage().next_inode};
+  const InodeId id =
+      inode.reserved_inode != InodeId{} ? inode.reserved_inode : InodeId{get_usage().next_inode};
   TRY_ASSIGN(pb::Node* const child, add_inode(changes_, id, directory, inode));
   if (is_directory(*child)) assign_acl(changes_, *child, auth::inherit_acl(parent->acl()));
   TRY(check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count));

@@ -12,8 +12,6 @@
 namespace cellfs::volume {
 namespace {
 
-// In the log, a larger write would noticeably delay the other commits of its frame.
-constexpr size_t kMinBulkWriteBytes = 128 * kKiB;
 // Apart from the users' limits. It has room for a directory for each link.
 constexpr size_t kMaxReservedAttributeBytes = 2 * kMiB;
 
@@ -131,8 +129,10 @@ Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_vie
   const uint64_t appended_bytes = size - std::max(offset, attributes->size());
   TRY(check_quota(get_usage().used_bytes + appended_bytes -
                   std::min(appended_bytes, reserved_bytes)));
+  const bool is_bulk =
+      data.size() >= kMinBulkWriteBytes || changes_.get_stamp().is_part_of_bulk_write;
   TRY(write_data(changes_, inode, offset, data,
-                 data.size() < kMinBulkWriteBytes ? store::Stream::kLog : store::Stream::kBulk));
+                 is_bulk ? store::Stream::kBulk : store::Stream::kLog));
   attributes->set_size(size);
   if (reserved_bytes > 0) {
     TRY_ASSIGN(const uint64_t remaining_bytes, count_reserved_bytes());

@@ -9,6 +9,30 @@ const pb::VolumeMetadata& Transaction::get_metadata() const { return changes_.ge
 
 const VolumeUsage& Transaction::get_usage() const { return changes_.get_usage(); }
 
+void Transaction::set_stamp(const ChangeStamp& stamp) { changes_.set_stamp(stamp); }
+
+InodeId Transaction::reserve_inodes(uint64_t count) {
+  uint64_t& next_inode = changes_.get_usage().next_inode;
+  return InodeId{std::exchange(next_inode, next_inode + count)};
+}
+
+uint64_t Transaction::get_foreign_version() const {
+  return changes_.get_state().get_foreign_version();
+}
+
+Result<std::vector<InodeId>> Transaction::list_locked_inodes() const {
+  std::vector<InodeId> inodes;
+  if (!get_metadata().has_used_records()) return inodes;
+  if (changes_.get_read_mode() != ReadMode::kBlocking) return store::make_would_block_error();
+  TRY_ASSIGN(const pb::VolumeRecords records,
+             Volume(changes_.get_state().shared_from_this()).list_records());
+  for (const pb::VolumeRecords::Record& record : records.records()) {
+    if (record.table() == std::to_underlying(RecordTable::kLocks))
+      inodes.push_back(InodeId{record.id()});
+  }
+  return inodes;
+}
+
 Result<std::string> Transaction::get_record(RecordTable table, uint64_t id) {
   return changes_.get_record(table, id);
 }

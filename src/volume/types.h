@@ -17,6 +17,8 @@ namespace cellfs::volume {
 using store::ReadMode;
 
 inline constexpr SnapshotId kLiveView{0};
+// In the log, a larger write would noticeably delay the other commits of its frame.
+inline constexpr size_t kMinBulkWriteBytes = 128 * kKiB;
 inline constexpr uint32_t kMaxLinkCount = 65'000;  // Of a file. Directories have no limit.
 inline constexpr size_t kMaxExtendedAttributeValueBytes = 64 * kKiB;
 inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and values of one inode.
@@ -62,6 +64,13 @@ struct VolumeUsage {
   uint64_t file_count = 0;  // Inodes of all types, with the root and orphans.
 
   bool operator==(const VolumeUsage&) const = default;
+};
+
+// For a change that a client has already executed locally. See proto/write_behind.proto.
+struct ChangeStamp {
+  int64_t time_ns = 0;
+  uint64_t version = 0;  // Never falls within a transaction. 0: the volume's next one.
+  bool is_part_of_bulk_write = false;
 };
 
 struct VolumeInfo {

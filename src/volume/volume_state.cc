@@ -29,6 +29,7 @@ VolumeState::VolumeState(PartitionContext& context, StorageId id, const VolumeIn
       latest_info_(info),
       first_new_inode_{info.usage.next_inode},
       is_stored_(is_stored) {
+  has_volume_lease = info.metadata->has_volume_lease();
   for (const pb::Snapshot& snapshot : info.metadata->snapshots())
     pin_latest_snapshot(snapshot, /*is_new=*/true);
 }

@@ -63,6 +63,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   bool is_created_after(InodeId inode, SnapshotId snapshot) const {
     return snapshot < SnapshotId{latest_info_.metadata->epoch()} && inode >= first_new_inode_;
   }
+  uint64_t get_foreign_version() const { return foreign_version_; }  // See Transaction.
   bool are_acl_paths_durable() const { return pending_acl_change_count_ == 0; }
   bool has_mirror() const { return mirror_ != nullptr; }
   Result<> attach_mirror(std::shared_ptr<CommitMirror> mirror);
@@ -79,6 +80,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::atomic<uint64_t> staging_generation = 0;  // Fences earlier receivers.
   // Starts the cache line that every read needs, and that rarely changes.
   alignas(64) std::atomic<bool> is_removed = false;
+  std::atomic<bool> has_volume_lease = false;  // As in the durable metadata.
 
  private:
   friend class InodePrefetcher;
@@ -152,6 +154,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Used only by the running transaction.
   VolumeInfo latest_info_;
   InodeId first_new_inode_;  // This one and all later ones are from the latest epoch.
+  SessionId last_session_{};  // Of the last mutation of a user.
+  uint64_t foreign_version_ = 0;
   bool is_stored_;
   bool is_last_commit_heavy_ = false;
   std::shared_ptr<CommitMirror> mirror_;  // With one, "durable" means in both copies.

@@ -110,6 +110,9 @@ bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
       mutation.on_done(std::unexpected(std::move(admission).error()));
       return true;
     }
+    const SessionId session = mutation.request ? mutation.request->session : SessionId{};
+    if (std::exchange(last_session_, session) != session)
+      foreign_version_ = latest_info_.usage.version;
   }
 
   ChangeSet changes(*this, latest_info_, mode);
@@ -276,6 +279,7 @@ void VolumeState::publish(const Publication& publication) {
   if (durable_info_.metadata != publication.info.metadata) {
     needs_collection = true;
     has_durable_staging_ = publication.info.metadata->has_staging();
+    has_volume_lease = publication.info.metadata->has_volume_lease();
   }
   durable_info_ = publication.info;
   --pending_commit_count_;

@@ -25,6 +25,7 @@ TABLE = [
     (ANYONE, "RemoveFile RenameFile LinkFile PunchHole SetAcl SetExtendedAttribute SetLock"),
     (ANYONE, "TestLock RenewHolds AwaitAcknowledgement RenewLease SurrenderLease PresentReceipts"),
     (ANYONE, "AllocateRange ListSubdirectories"),
+    (ANYONE, "AcquireVolumeLease ApplyChanges ReleaseVolumeLease"),
     (ANYONE, "LookupVolume ListServers ConfirmMajority GetIdentity LogIn LogOut EnrolServer"),
     (USERS, "ListVolumes StartJob WatchJobs ListJobs CancelJob RenewToken DiffVolume"),
     (USERS, "AwaitNameChange"),

@@ -44,6 +44,8 @@ class AccessChecker {
   // its root.
   bool is_owner(const pb::Attributes& attributes);
   bool is_volume_owner();
+  // Call it between the mutations of one transaction.
+  void forget_rights() { memoized_directory_ = {}; }
 
  private:
   auth::Rights evaluate_directory(const volume::DirectoryAccess& directory);

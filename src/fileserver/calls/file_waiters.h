@@ -9,6 +9,10 @@
 
 namespace cellfs::fileserver {
 
+// For a lease. The client then repeats the call. So it sees that the server is alive, and can give
+// up promptly.
+inline constexpr Duration kMaxParkDuration = 1s;
+
 using Continuation = std::move_only_function<void()>;
 
 // Calls that wait for a file's locks to change, or for its deletion to commit. Thread-safe. No

@@ -53,6 +53,17 @@ bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, 
   return !hold.is_revoked;
 }
 
+std::vector<InodeId> HoldTable::list_foreign_holds(VolumeId volume,
+                                                   const SessionKey& session) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<InodeId> files;
+  for (auto entry = lock_holds_.lower_bound({{volume, InodeId{}}, {}});
+       entry != lock_holds_.end() && entry->first.first.volume == volume; ++entry) {
+    if (entry->first.second != session) files.push_back(entry->first.first.inode);
+  }
+  return files;
+}
+
 void HoldTable::hold_release(VolumeId volume, uint64_t release, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   release_expiries_[{volume, release}] = now + kHoldDuration;

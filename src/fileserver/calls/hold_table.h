@@ -37,6 +37,9 @@ class HoldTable {
   bool is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now,
                             std::optional<TimePoint> service_start = {});
 
+  // The files of `volume` on which sessions other than `session` have had a hold lately.
+  std::vector<InodeId> list_foreign_holds(VolumeId volume, const SessionKey& session) const;
+
   void hold_release(VolumeId volume, uint64_t release, TimePoint now);
   std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
 

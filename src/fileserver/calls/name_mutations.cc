@@ -73,7 +73,10 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name) {
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
   const bool is_held = context.effects.is_orphan_held;
-  if (!is_held && locks.empty() && begin_deletion(context, name.get_child_id())) return false;
+  if (!is_held && locks.empty() && !context.is_in_batch &&
+      begin_deletion(context, name.get_child_id())) {
+    return false;
+  }
   context.effects.orphan_byte_count = count_charged_bytes(*name.child);
   if (!is_held) context.transaction.add_quota_credit({context.effects.orphan_byte_count, 1});
   return true;
@@ -150,10 +153,12 @@ Result<> create_child(MutationContext& context, const Name& name,
                                       : owner),
       .group = name.directory.group(),
       .target = request.target(),
-      .device_number = is_device(request.type()) ? request.device_number() : 0};
+      .device_number = is_device(request.type()) ? request.device_number() : 0,
+      .reserved_inode = context.reserved_inode};
   TRY_ASSIGN(const InodeId child,
              context.transaction.create_inode(name.get_directory_id(), name.text, new_inode));
-  context.open_files.record_creation(context.make_key(child));
+  // A reserved number can be lower than those of older files.
+  if (!context.is_in_batch) context.open_files.record_creation(context.make_key(child));
   // No check of an administrator's rights would notice a tree that is too deep.
   if (request.type() == pb::FILE_TYPE_DIRECTORY) TRY(context.transaction.get_acl_path(child));
   TRY(record_submission(context, child, name.get_directory_id()));

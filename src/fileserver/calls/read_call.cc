@@ -1,7 +1,9 @@
 // The path of a read: answered on its connection's loop if it hits memory, and otherwise through
 // its partition's fair queue.
+#include "base/write_behind_limits.h"
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/reads.h"
+#include "fileserver/calls/volume_lease_calls.h"
 #include "fileserver/isolated_denials.h"
 
 namespace cellfs::fileserver {
@@ -44,7 +46,18 @@ class ReadCall {
     const uint64_t change_count = state_->file_waiters.get_change_count();
     ReadContext context(*state_, call_, header, *view, session_, mode);
     typename Method::Reply reply;
-    const Result<> result = execute_call(context, request_, reply);
+    Result<> result;
+    // After the callback on the whole volume is registered, which a later grant breaks.
+    if (!std::same_as<Method, pb::RenewHolds> && has_volume_lease(*view)) [[unlikely]] {
+      const uint64_t lease_change_count = state_->lease_waiters.get_change_count();
+      result = recall_volume_lease(context);
+      if (!result && result.error().code == ErrorCode::kBusy &&
+          Clock::now() < call_.get_arrival_time() + kMaxParkDuration) {
+        return wait_for_change(state_->lease_waiters, context.make_key(kVolumeLeaseInode),
+                               lease_change_count);
+      }
+    }
+    if (result) result = execute_call(context, request_, reply);
     // Whatever replaced the copy has broken only the callbacks that existed by then.
     if (!view->is_still_served()) return std::move(*this).run(mode);
     if (!result) {
@@ -62,7 +75,8 @@ class ReadCall {
                                            Clock::now());
     }
     if (context.awaited_file)
-      return wait_for_change(context.make_key(*context.awaited_file), change_count);
+      return wait_for_change(state_->file_waiters, context.make_key(*context.awaited_file),
+                             change_count);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
     call_.send_reply(reply);
     state_->volumes.get_load_meter().record_call({get_volume(), view->release != 0},
@@ -88,7 +102,7 @@ class ReadCall {
     reader.submit_read(demand, arrival_time, suspend_call(volume::ReadMode::kBlocking));
   }
 
-  void wait_for_change(ObjectKey file, uint64_t change_count) {
+  void wait_for_change(FileWaiters& waiters, ObjectKey file, uint64_t change_count) {
     if (Clock::now() >= call_.get_deadline()) {
       return call_.send_error(make_error(ErrorCode::kTimeout, "timed out waiting for inode {}",
                                          std::to_underlying(file.inode))
@@ -96,7 +110,6 @@ class ReadCall {
     }
     call_.mark_parked();
     EventLoop& loop = call_.get_loop();
-    FileWaiters& waiters = state_->file_waiters;
     waiters.add_waiter(file, change_count, [&loop, self = std::move(*this)]() mutable {
       loop.post([self = std::move(self)]() mutable { std::move(self).run(); });
     });

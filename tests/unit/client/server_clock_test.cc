@@ -1,8 +1,8 @@
-#include "mount/server_clock.h"
+#include "client/server_clock.h"
 
 #include <gtest/gtest.h>
 
-namespace cellfs::mount {
+namespace cellfs::client {
 namespace {
 
 constexpr int64_t kServerTimeNs = 1'000'000'000;
@@ -19,4 +19,4 @@ TEST(ServerClock, MovesOnlyIfAReplyProvesItWrong) {
 }
 
 }  // namespace
-}  // namespace cellfs::mount
+}  // namespace cellfs::client

@@ -1,4 +1,4 @@
-// The servers' wall clock as the mount estimates it, for the times of calls that reach a server
+// The servers' wall clock as a client estimates it, for the times of calls that reach a server
 // later. No I/O. See journal/write-times.md.
 #pragma once
 
@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 
-namespace cellfs::mount {
+namespace cellfs::client {
 
 // It follows the local wall clock until a reply proves that wrong, and then takes the earliest time
 // that the replies allow. So their varying delays do not reorder the times of consecutive calls.
@@ -35,4 +35,4 @@ class ServerClock {
   std::optional<Duration> offset_;  // From Clock, which does not jump.
 };
 
-}  // namespace cellfs::mount
+}  // namespace cellfs::client
