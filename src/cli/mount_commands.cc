@@ -122,6 +122,8 @@ class Mount : public Command {
     arguments.add_flag("--shared", is_shared_,
                        "Let every local user act with this token, limited only by mode bits");
     arguments.add_flag("--samba", serves_samba_, "For `cellfs gateway connect`");
+    arguments.add_flag("--write-behind", writes_behind_,
+                       "Send changes after they return; a crash loses those since the last fsync");
   }
 
   Result<> execute(const GlobalOptions& global_options) override {
@@ -165,6 +167,7 @@ class Mount : public Command {
         cache_directory_.value_or(get_default_cache_directory(options.directory)));
     options.token_file = std::filesystem::absolute(get_token_path(global_options, config));
     options.is_shared = is_shared_;
+    options.writes_behind = writes_behind_;
     options.outage_timeout =
         std::min(outage_timeout_.value_or(options.outage_timeout), client::kNoTimeout);
     if (options.outage_timeout == 0s) {
@@ -190,6 +193,7 @@ class Mount : public Command {
   bool skips_wait_ = false;
   bool is_shared_ = false;
   bool serves_samba_ = false;
+  bool writes_behind_ = false;
 };
 
 class Unmount : public Command {

@@ -9,6 +9,7 @@
 #include "client/disk_cache.h"
 #include "client/open_files.h"
 #include "client/state.h"
+#include "client/write_behind/write_behind.h"
 
 #include <boost/algorithm/string/trim.hpp>
 
@@ -184,7 +185,10 @@ CallOptions ClientState::make_background_options(Duration timeout) {
 Client::Client(EventLoop& loop, rpc::Credentials credentials,
                std::shared_ptr<LocationCache> locations, ClientOptions options)
     : state_(std::make_shared<ClientState>(loop, std::move(credentials), std::move(locations),
-                                           std::move(options))) {}
+                                           std::move(options))) {
+  if (state_->options.save_lost_changes && state_->has_cache())
+    state_->write_behind = std::make_shared<WriteBehind>(*this, *state_);
+}
 
 Client::~Client() {
   state_->options.observer = nullptr;

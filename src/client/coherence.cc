@@ -5,6 +5,7 @@
 #include "client/calls.h"
 #include "client/open_files.h"
 #include "client/views.h"
+#include "client/write_behind/write_behind.h"
 
 namespace cellfs::client {
 namespace {
@@ -191,6 +192,7 @@ Task<> end_callbacks(ClientState& client, VolumeState& volume) {
   if (volume.release_watch) end_release_callback(volume);
   // Only rights can change in the other views, and the observer does not cache those.
   if (volume.view.kind != pb::VIEW_KIND_READ_WRITE) return wait_for_all({});
+  if (client.write_behind) client.write_behind->surrender_lease(volume.view.volume);
   pb::Invalidation invalidation;
   invalidation.set_volume_id(std::to_underlying(volume.view.volume));
   return notify_observer(client, std::move(invalidation));

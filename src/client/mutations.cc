@@ -5,6 +5,7 @@
 #include "client/disk_cache.h"
 #include "client/open_files.h"
 #include "client/views.h"
+#include "client/write_behind/write_behind.h"
 
 namespace cellfs::client {
 namespace {
@@ -79,6 +80,14 @@ class CacheUpdate {
     replace_statuses(reply);
   }
 
+  // The caller stores the contents. See write_behind/cached_state.h.
+  void apply(const pb::ApplyChanges::Request&, const pb::ApplyChanges::Reply& reply) {
+    for (const pb::FileStatus& status : reply.statuses()) {
+      status.attributes().link_count() == 0 ? replace_status(status)
+                                            : cache_.apply_mutation(volume_, status, interval_);
+    }
+  }
+
   template <typename Request, typename Reply>
   void apply(const Request&, const Reply& reply) {
     replace_statuses(reply);
@@ -88,6 +97,9 @@ class CacheUpdate {
   template <typename Reply>
   void replace_statuses(const Reply& reply) {
     if constexpr (requires { reply.status(); }) replace_status(reply.status());
+    if constexpr (requires { reply.statuses(); }) {
+      for (const pb::FileStatus& status : reply.statuses()) replace_status(status);
+    }
     if constexpr (requires { reply.directory(); }) replace_status(reply.directory());
     if constexpr (requires { reply.child(); }) replace_status(reply.child());
     if constexpr (requires { reply.replaced(); }) replace_status(reply.replaced());
@@ -232,6 +244,10 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
     co_return make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only");
   }
   ClientState& client = *state_;
+  if constexpr (!kIsVolumeLeaseCall<Method>) {
+    if (uses_write_behind(client, view, options))
+      co_return co_await client.write_behind->mutate<Method>(view, request, options);
+  }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(client, view, options));
   view = volume->view;
   const TimePoint start_time = Clock::now();
@@ -278,10 +294,13 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
 #define INSTANTIATE_MUTATION(Method)                                            \
   template Task<Result<pb::Method::Reply>> Client::mutate_in_place<pb::Method>( \
       View, pb::Method::Request&, CallOptions)
+INSTANTIATE_MUTATION(AcquireVolumeLease);
 INSTANTIATE_MUTATION(AllocateRange);
+INSTANTIATE_MUTATION(ApplyChanges);
 INSTANTIATE_MUTATION(CreateFile);
 INSTANTIATE_MUTATION(LinkFile);
 INSTANTIATE_MUTATION(PunchHole);
+INSTANTIATE_MUTATION(ReleaseVolumeLease);
 INSTANTIATE_MUTATION(RemoveFile);
 INSTANTIATE_MUTATION(RenameFile);
 INSTANTIATE_MUTATION(SetAcl);

@@ -9,6 +9,7 @@
 #include "client/prefetch.h"
 #include "client/reads.h"
 #include "client/views.h"
+#include "client/write_behind/write_behind.h"
 
 namespace cellfs::client {
 
@@ -331,6 +332,8 @@ void handle_lease_recall(ClientState& client, std::string_view payload) {
   const auto recall = rpc::Channel::parse_payload<pb::RecallLease::Request>(payload);
   VolumeState* volume = recall ? find_volume(client, {VolumeId{recall->volume_id()}}) : nullptr;
   if (volume == nullptr || client.is_closed()) return;
+  if (recall->inode() == 0 && client.write_behind)
+    return client.write_behind->handle_recall(volume->view.volume);
   const OpenInode* file = find_open_file(*volume, InodeId{recall->inode()});
   if (file != nullptr && file->recall_handler) file->recall_handler(recall->is_in_cycle());
 }

@@ -10,6 +10,7 @@
 #include "client/prefetch.h"
 #include "client/shared_miss.h"
 #include "client/views.h"
+#include "client/write_behind/write_behind.h"
 #include "proto/access.pb.h"
 
 namespace cellfs::client {
@@ -379,6 +380,8 @@ Task<> Client::prefetch_statuses(View view, std::vector<InodeId> inodes) {
 }
 
 std::optional<Status> Client::find_status(const View& view, InodeId inode) {
+  if (state_->write_behind && state_->write_behind->has_local_changes(view, inode))
+    return state_->write_behind->find_status(view, inode);
   const VolumeState* volume = find_volume(*state_, view);
   if (volume == nullptr) return std::nullopt;
   const CachedInode* cached = find_permitted_inode(*state_, *volume, view, inode, 0);
@@ -387,12 +390,16 @@ std::optional<Status> Client::find_status(const View& view, InodeId inode) {
 }
 
 TimePoint Client::get_cache_expiry(const View& view, InodeId inode) {
+  if (state_->write_behind && state_->write_behind->has_local_changes(view, inode))
+    return find_status(view, inode).value_or(Status()).cache_expiry;
   const VolumeState* volume = find_volume(*state_, view);
   if (volume == nullptr || !serves_view(*volume, view)) return {};
   return compute_cache_expiry(*volume, volume->cache.peek_inode(inode));
 }
 
 Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions options) {
+  if (uses_write_behind(*state_, view, options))
+    co_return co_await state_->write_behind->get_status(view, inode, options);
   if (can_defer_release_check(*state_, view, options)) {
     co_return co_await read_before_release_check(
         *state_, view, options, std::bind_front(&Client::get_status, this, view, inode));
@@ -414,6 +421,8 @@ Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions op
 
 Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std::string name,
                                                CallOptions options) {
+  if (uses_write_behind(*state_, view, options))
+    co_return co_await state_->write_behind->lookup_name(view, directory, std::move(name), options);
   if (name.size() > kMaxNameBytes) {
     co_return make_error(ErrorCode::kNameTooLong, "a name has {} bytes; the limit is {}",
                          name.size(), kMaxNameBytes);
@@ -465,6 +474,9 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
 
 Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options,
                                              ListingPart part) {
+  if (uses_write_behind(*state_, view, options))
+    co_return co_await state_->write_behind->list_directory(view, directory, options,
+                                                            std::move(part));
   if (can_defer_release_check(*state_, view, options)) {
     co_return co_await read_before_release_check(*state_, view, options, [&](CallOptions changed) {
       return list_directory(view, directory, changed, part);
@@ -493,6 +505,8 @@ Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallO
 
 Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t offset, size_t length,
                                            CallOptions options) {
+  if (uses_write_behind(*state_, view, options))
+    co_return co_await state_->write_behind->read_file(view, inode, offset, length, options);
   if (length > kMaxIoBytes) {
     co_return make_error(ErrorCode::kInvalidArgument, "length {} exceeds {}", length, kMaxIoBytes);
   }
@@ -532,6 +546,8 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
 template <typename Method>
 Task<Result<typename Method::Reply>> Client::read(View view, Method::Request request,
                                                   CallOptions options) {
+  if (uses_write_behind(*state_, view, options))
+    co_return co_await state_->write_behind->read<Method>(view, std::move(request), options);
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   typename Method::Reply reply;
   CO_TRY_ASSIGN([[maybe_unused]] const ReadOrigin origin,

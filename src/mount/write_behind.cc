@@ -1,0 +1,162 @@
+#include "mount/write_behind.h"
+
+#include <climits>
+#include <ranges>
+
+#include "base/log.h"
+#include "client/write_behind/change.h"
+#include "client/write_behind/write_behind.h"
+#include "mount/state.h"
+
+namespace cellfs::mount {
+namespace {
+
+// Paths from the volume's root, as they were after the changes that it has seen.
+class PathTable {
+ public:
+  // The node table already shows some of the lost changes, so the log's names replace its own.
+  PathTable(const NodeTable& nodes, VolumeId volume) {
+    const std::vector<NodePointer> volume_nodes =
+        nodes.list_nodes(volume, pb::VIEW_KIND_READ_WRITE);
+    std::unordered_map<uint64_t, InodeId> inodes_by_number;
+    for (const NodePointer& node : volume_nodes) inodes_by_number[node->inode_number] = node->inode;
+    for (const NodePointer& node : volume_nodes) {
+      const bool is_linked = node->link && node->link->parent;
+      names_[node->inode] = {
+          is_linked ? node->link->parent->inode : inodes_by_number[node->parent_inode_number],
+          is_linked ? node->link->name : node->name};
+    }
+  }
+
+  void apply_change(const client::Change& change) {
+    for (const auto& [directory, entry] : change.entries) {
+      if (entry.inode != InodeId{}) names_[entry.inode] = {directory, entry.name};
+    }
+  }
+
+  std::string get_path(uint64_t inode, std::string_view last_name = {}) const {
+    std::string path(last_name);
+    const auto prepend = [&](const std::string& name) {
+      path = path.empty() ? name : name + "/" + path;
+    };
+    for (InodeId id{inode}; id != kRootInode;) {
+      const auto entry = names_.find(id);
+      if (entry == names_.end() || path.size() > PATH_MAX) {
+        prepend(fmt::format("(inode {})", std::to_underlying(id)));
+        break;
+      }
+      prepend(entry->second.second);
+      id = entry->second.first;
+    }
+    return path.empty() ? "." : path;
+  }
+
+ private:
+  std::unordered_map<InodeId, std::pair<InodeId, std::string>> names_;
+};
+
+std::string describe_attributes(const pb::AttributeChanges& changes) {
+  std::string text;
+  if (changes.has_size()) text += fmt::format(" size={}", changes.size());
+  if (changes.has_mode()) text += fmt::format(" mode={:o}", changes.mode());
+  if (changes.has_owner()) text += fmt::format(" owner={}", changes.owner());
+  if (changes.has_group()) text += fmt::format(" group={}", changes.group());
+  if (changes.has_access_time_ns()) text += fmt::format(" atime_ns={}", changes.access_time_ns());
+  if (changes.has_modification_time_ns())
+    text += fmt::format(" mtime_ns={}", changes.modification_time_ns());
+  return text;
+}
+
+std::string describe_creation(const PathTable& paths, const pb::CreateFile::Request& request) {
+  const std::string path = paths.get_path(request.directory(), request.name());
+  if (request.type() == pb::FILE_TYPE_SYMLINK)
+    return fmt::format("symlink {:?} {:?}", request.target(), path);
+  const std::string_view verb = request.type() == pb::FILE_TYPE_REGULAR     ? "create"
+                                : request.type() == pb::FILE_TYPE_DIRECTORY ? "mkdir"
+                                                                            : "mknod";
+  return fmt::format("{} {:?}{}", verb, path, describe_attributes(request.attributes()));
+}
+
+std::string describe_change(const PathTable& paths, const pb::LoggedChange& change) {
+  if (change.has_create()) return describe_creation(paths, change.create());
+  if (change.has_write()) {
+    return fmt::format("write {:?} offset={} length={}", paths.get_path(change.write().inode()),
+                       change.write().offset(), change.write().data().size());
+  }
+  if (const auto& request = change.set_attributes(); change.has_set_attributes()) {
+    return fmt::format("setattr {:?}{}", paths.get_path(request.inode()),
+                       describe_attributes(request.changes()));
+  }
+  if (const auto& request = change.remove(); change.has_remove()) {
+    return fmt::format("{} {:?}", request.is_directory() ? "rmdir" : "unlink",
+                       paths.get_path(request.directory(), request.name()));
+  }
+  if (const auto& request = change.rename(); change.has_rename()) {
+    return fmt::format("rename {:?} {:?}",
+                       paths.get_path(request.source_directory(), request.source_name()),
+                       paths.get_path(request.target_directory(), request.target_name()));
+  }
+  return fmt::format("link {:?} {:?}", paths.get_path(change.link().inode()),
+                     paths.get_path(change.link().directory(), change.link().name()));
+}
+
+Task<> save_changes(MountState& mount, std::string summary, std::string lines,
+                    WriteRequests writes) {
+  const Path directory = mount.failed_writes.make_directory_path("write-behind");
+  const Result<> saved =
+      co_await mount.failed_writes.save_writes(directory, summary + lines, std::move(writes));
+  if (saved) {
+    log_warning("{}; they are in {:?}", summary, directory.string());
+  } else {
+    log_error("{}; they are lost: {:?}", summary, saved.error().message);
+  }
+}
+
+}  // namespace
+
+bool writes_behind(MountState& mount, const Node& file) {
+  client::WriteBehind* write_behind = mount.client->get_write_behind();
+  return write_behind != nullptr && write_behind->may_write_locally(file.view, file.inode);
+}
+
+Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOptions options) {
+  client::WriteBehind* write_behind = mount.client->get_write_behind();
+  if (write_behind == nullptr) co_return {};
+  co_return co_await write_behind->flush_changes(node.view, node.inode, options);
+}
+
+Result<> check_backlog_losses(MountState& mount, const Node& file) {
+  client::WriteBehind* write_behind = mount.client->get_write_behind();
+  return write_behind == nullptr ? Result<>()
+                                 : write_behind->check_open_file(file.view, file.inode);
+}
+
+size_t get_backlog_size(const MountState& mount) {
+  const client::WriteBehind* write_behind = mount.client->get_write_behind();
+  return write_behind == nullptr ? 0 : write_behind->get_backlog_size();
+}
+
+Task<> save_lost_changes(MountState& mount, client::LostChanges loss) {
+  PathTable paths(mount.nodes, loss.view.volume);
+  // Until its first rename, an inode had the source name.
+  for (const client::Change& change : std::views::reverse(loss.changes)) {
+    if (!change.message.has_rename()) continue;
+    client::EntryChange source = change.entries.front();
+    source.entry.inode = change.entries.back().entry.inode;
+    paths.apply_change({.entries = {source}});
+  }
+  std::string lines;
+  WriteRequests writes;
+  uint64_t sequence = 0;
+  for (client::Change& change : loss.changes) {
+    lines += fmt::format("\n{:012} {}", ++sequence, describe_change(paths, change.message));
+    paths.apply_change(change);
+    if (change.message.has_write()) writes[sequence] = std::move(*change.message.mutable_write());
+  }
+  std::string summary = fmt::format(
+      "cannot store {} changes in volume {}: {}", sequence,
+      mount.client->get_locations().find_location(loss.view.volume)->name, loss.error.message);
+  return save_changes(mount, std::move(summary), std::move(lines), std::move(writes));
+}
+
+}  // namespace cellfs::mount
