@@ -55,7 +55,7 @@ Result<NodeConfig> read_node(const ConfigTable& table) {
 Result<Config> load_config(const Path& path) {
   TRY_ASSIGN(const ConfigTable root, ConfigTable::load_file(path));
   for (const char* section : {"cell", "node", "servers", "client", "mount", "file_server",
-                              "location_server", "supervisor", "nightly"}) {
+                              "location_server", "supervisor", "nightly", "ldap"}) {
     root.ignore_key(section);
   }
   TRY(root.check_keys());

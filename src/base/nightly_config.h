@@ -22,6 +22,14 @@ struct Shard {
   uint64_t count = 1;
 };
 
+// Where `cellfs offsite copy` sends the repository.
+struct OffsiteConfig {
+  std::string remote;  // In rclone's syntax.
+  Path key_file;
+  Path rclone_config_file;  // Empty: rclone's default.
+  Duration full_copy_period = std::chrono::days(90);
+};
+
 struct NightlyConfig {
   Path repository;
   std::chrono::minutes time_of_day = 3h;  // Local time.
@@ -30,11 +38,14 @@ struct NightlyConfig {
   uint64_t snapshot_count = 14;     // Nightly snapshots that stay on the file servers.
   uint64_t scrub_period_days = 30;  // Every volume's data is read once in this many nights.
   Duration hang_timeout = 10min;    // The supervisor kills a run that is silent for this long.
+  std::optional<OffsiteConfig> offsite = {};
 };
 
 // Files in the repository that describe the last run.
 inline constexpr char kNightlyReportFile[] = "report.json";
 inline constexpr char kLastNightFile[] = "last-night";
+// The time, in seconds, of the repository's state that the last complete off-site copy has.
+inline constexpr char kOffsiteTimeFile[] = "offsite-time";
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root);
 

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <climits>
 #include <csignal>
+#include <cstring>
 
 namespace cellfs {
 namespace {
@@ -23,7 +24,8 @@ bool redirect_descriptor(int descriptor, const char* path, int flags) {
 }
 
 // Runs between vfork and exec, so it makes only system calls. Returns only on failure.
-void execute_child(const ProcessOptions& options, char* const* arguments, pid_t parent_pid) {
+void execute_child(const ProcessOptions& options, char* const* arguments, char* const* environment,
+                   pid_t parent_pid) {
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
     (void)signal(signal_number, SIG_DFL);
   }
@@ -35,7 +37,7 @@ void execute_child(const ProcessOptions& options, char* const* arguments, pid_t 
   for (const int cpu : options.cpus) CPU_SET(cpu, &cpus);
 
   constexpr int kAppendFlags = O_WRONLY | O_CREAT | O_APPEND;
-  if (redirect_descriptor(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+  if (redirect_descriptor(STDIN_FILENO, options.input_file.c_str(), O_RDONLY) &&
       redirect_descriptor(STDOUT_FILENO, options.output_file.c_str(), kAppendFlags) &&
       redirect_descriptor(STDERR_FILENO, options.error_file.c_str(), kAppendFlags) &&
       close_range(STDERR_FILENO + 1, UINT_MAX, 0) == 0 &&
@@ -43,16 +45,29 @@ void execute_child(const ProcessOptions& options, char* const* arguments, pid_t 
       (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0) &&
       (!options.dies_with_parent ||
        (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid))) {
-    execvp(arguments[0], arguments);
+    execvpe(arguments[0], arguments, environment);
   }
+}
+
+// Ends with a null pointer.
+std::vector<char*> list_pointers(const std::vector<std::string>& texts) {
+  std::vector<char*> pointers(texts.size() + 1);
+  std::ranges::transform(texts, pointers.begin(),
+                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  return pointers;
 }
 
 }  // namespace
 
 Result<Process> Process::start(const ProcessOptions& options) {
-  std::vector<char*> arguments(options.arguments.size() + 1);
-  std::ranges::transform(options.arguments, arguments.begin(),
-                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  const std::vector<char*> arguments = list_pointers(options.arguments);
+  std::vector<char*> environment = list_pointers(options.environment);
+  for (char* const* variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view prefix(*variable, std::strcspn(*variable, "=") + 1);
+    const auto replaces = [&](const std::string& added) { return added.starts_with(prefix); };
+    if (std::ranges::none_of(options.environment, replaces))
+      environment.insert(environment.end() - 1, *variable);
+  }
 
   // posix_spawn can set neither the affinity nor the parent-death signal. Signals are blocked so
   // that no handler runs in the child while it shares this memory.
@@ -64,7 +79,7 @@ Result<Process> Process::start(const ProcessOptions& options) {
   volatile int error_number = 0;
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
-    execute_child(options, arguments.data(), parent_pid);
+    execute_child(options, arguments.data(), environment.data(), parent_pid);
     error_number = errno;
     _exit(127);
   }

@@ -19,13 +19,15 @@ struct ProcessOptions {
   bool starts_session = false;         // Detaches the child from the terminal.
   bool dies_with_parent = false;       // SIGKILL when the starting *thread* exits.
   std::vector<int> cpus;               // Empty: inherited.
+  Path input_file = "/dev/null";
+  std::vector<std::string> environment = {};  // NAME=VALUE, in addition to this process's.
 };
 
 // A handle to a process. Destroying it leaves the process running. Not thread-safe, except that
 // send_signal may be called during a wait.
 class Process {
  public:
-  // The child gets default signal handling, /dev/null as input and no other descriptors.
+  // The child gets default signal handling, and only the three standard descriptors.
   static Result<Process> start(const ProcessOptions& options);
 
   // A handle to any running process. Only a child's exit status is known; others report 0.

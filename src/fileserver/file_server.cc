@@ -57,6 +57,7 @@ class VolumeManager {
                                  add_restore_handlers, add_replica_handlers, add_move_handlers}) {
       add_group(server, context_);
     }
+    add_audit_handlers(server, context_);
     add_revocation_handlers(server, context_);
     add_check_handlers(server, context_, settings.allows_damage_injection);
     partitions_.add_handlers(server, context_);

@@ -37,6 +37,11 @@ Result<> check_command_limits(const Database& database, const auth::Identity& ca
   if (id.client_id() == 0 || id.first_pending_sequence() > id.sequence()) {
     return make_error(ErrorCode::kInvalidArgument, "the request has no valid request_id");
   }
+  // A member stops at a logged command that it does not know.
+  if (command.method_id() == rpc::get_declaration<pb::SyncPrincipals>().id() &&
+      command.rule_version() < 7) {
+    return make_error(ErrorCode::kNotPermitted, "upgrade every location server to 0.7.0 first");
+  }
   const size_t max_bytes = is_privileged ? kMaxCommandBytes : kMaxUnprivilegedCommandBytes;
   if (command.request().size() > max_bytes) {
     return make_error(ErrorCode::kTooLarge, "the request has {} bytes; the limit is {}",

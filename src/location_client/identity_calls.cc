@@ -128,7 +128,8 @@ Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, Ti
 
 Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
                                                             pb::Freshness position,
-                                                            Duration max_wait, TimePoint deadline) {
+                                                            Duration max_wait, TimePoint deadline,
+                                                            Consistency consistency) {
   pb::FollowPrincipals::Reply merged;
   *merged.mutable_freshness() = std::move(position);
   do {
@@ -136,6 +137,7 @@ Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& loca
     request.set_after_index(merged.freshness().applied_index());
     request.set_cell_incarnation(merged.freshness().cell_incarnation());
     request.set_max_wait_ms(to_milliseconds(max_wait));
+    request.set_requires_linearizable(consistency == Consistency::kLinearizable);
     CO_TRY_ASSIGN(const auto page, co_await location.read<pb::FollowPrincipals>(request, deadline));
     if (page.is_full()) merged.Clear();
     if (page.has_token_keys()) merged.clear_token_keys();

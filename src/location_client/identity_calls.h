@@ -32,9 +32,9 @@ Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, Ti
 
 // The changes after `position`, which is the freshness of the previous result, with all their
 // pages.
-Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
-                                                            pb::Freshness position,
-                                                            Duration max_wait, TimePoint deadline);
+Task<Result<pb::FollowPrincipals::Reply>> follow_principals(
+    LocationClient& location, pb::Freshness position, Duration max_wait, TimePoint deadline,
+    Consistency consistency = Consistency::kAnyMember);
 
 // Reads page by page, from any member, so each record is as it was at some time during the call.
 Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimePoint deadline);

@@ -62,7 +62,10 @@ std::optional<pb::Principal> merge_principal(const pb::Principal* stored,
   if (stored->origin() == pb::ID_ORIGIN_RESERVED)
     return is_later ? std::optional(returned) : std::nullopt;
   // An administrator can have assigned the ID to another account since the loss.
-  if (stored->name() != returned.name() && stored->name() != make_recovered_name(stored->id()))
+  const bool is_renamed =
+      stored->has_ldap() && stored->ldap().entry_id() == returned.ldap().entry_id();
+  if (!is_renamed && stored->name() != returned.name() &&
+      stored->name() != make_recovered_name(stored->id()))
     return std::nullopt;
   pb::Principal merged = is_later ? returned : *stored;
   if (!merge_revocations(merged, is_later ? *stored : returned) && !is_later) return std::nullopt;

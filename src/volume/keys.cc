@@ -95,6 +95,11 @@ store::KeyRange make_change_range(StorageId volume, Epoch after, Epoch last) {
           store::make_prefix_range(make_key(volume, VolumeTable::kChanges, {last})).end};
 }
 
+store::KeyRange make_record_range(StorageId volume, RecordTable first, RecordTable end) {
+  return {make_key(volume, VolumeTable::kRecords, {std::to_underlying(first)}),
+          make_key(volume, VolumeTable::kRecords, {std::to_underlying(end)})};
+}
+
 store::KeyRange make_volume_range(StorageId volume, VolumeTable table) {
   return store::make_prefix_range(make_key(volume, table, {}));
 }

@@ -31,6 +31,7 @@ struct NodeKey {
   }
 
   bool is_record() const { return node >= kFirstRecordNode; }
+  RecordTable get_table() const { return static_cast<RecordTable>(node - kFirstRecordNode); }
   bool is_page() const { return node % 2 == 0; }
   uint64_t get_page() const { return node / 2; }
 
@@ -84,6 +85,9 @@ std::string make_change_key(StorageId volume, const VersionKey& key);
 VersionKey parse_change_key(std::string_view key);
 // The changes in the epochs (after, last].
 store::KeyRange make_change_range(StorageId volume, Epoch after, Epoch last);
+
+// The records of the tables in [first, end).
+store::KeyRange make_record_range(StorageId volume, RecordTable first, RecordTable end);
 
 store::KeyRange make_volume_range(StorageId volume, VolumeTable table);
 store::KeyRange make_volume_range(StorageId volume);  // All of its tables.

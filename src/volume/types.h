@@ -55,6 +55,9 @@ enum class RecordTable : uint8_t {
   kOrphans = 3,             // By inode. Maintained by storage.
   kAccessHistory = 4,       // See fileserver/calls/access_history.h.
   kRemovedDirectories = 5,  // See fileserver/calls/removed_directories.h.
+  // See fileserver/audit/audit_log.h. These are many, so they come last, and scans can skip them.
+  kAuditTails = 64,
+  kAuditChunks = 65,
 };
 
 struct VolumeUsage {

@@ -6,11 +6,10 @@
 namespace cellfs::volume {
 namespace {
 
-Result<pb::VolumeRecords> load_records(const VolumeState& state) {
+Result<pb::VolumeRecords> load_records(const VolumeState& state, store::KeyRange range) {
   pb::VolumeRecords records;
   if (!state.get_info().metadata->has_used_records()) return records;
-  TRY(store::for_each_key(state.get_store().get_index(),
-                          make_volume_range(state.get_id(), VolumeTable::kRecords),
+  TRY(store::for_each_key(state.get_store().get_index(), std::move(range),
                           [&](const store::KeyValue& entry) -> Result<> {
                             const NodeKey key = parse_node_key(entry.key).node;
                             TRY_ASSIGN(const NodePtr node, parse_node(entry.value));
@@ -70,19 +69,27 @@ Result<SnapshotPin> Volume::create_snapshot() const {
 }
 
 Result<std::vector<InodeId>> Volume::list_orphans() const {
-  TRY_ASSIGN(const pb::VolumeRecords records, load_records(*state_));
+  TRY_ASSIGN(const pb::VolumeRecords records, list_records(RecordTable::kOrphans, 0, UINT64_MAX));
   std::vector<InodeId> orphans;
-  for (const pb::VolumeRecords::Record& record : records.records()) {
-    if (record.table() == std::to_underlying(RecordTable::kOrphans))
-      orphans.push_back(InodeId{record.id()});
-  }
+  for (const pb::VolumeRecords::Record& record : records.records())
+    orphans.push_back(InodeId{record.id()});
   return orphans;
 }
 
-Result<pb::VolumeRecords> Volume::list_records() const { return load_records(*state_); }
+Result<pb::VolumeRecords> Volume::list_records() const {
+  return load_records(*state_, make_record_range(state_->get_id(), {}, RecordTable::kAuditTails));
+}
+
+Result<pb::VolumeRecords> Volume::list_records(RecordTable table, uint64_t first_id,
+                                               uint64_t end_id) const {
+  return load_records(*state_,
+                      {make_node_key(state_->get_id(), {NodeKey::for_record(table, first_id)}),
+                       make_node_key(state_->get_id(), {NodeKey::for_record(table, end_id)})});
+}
 
 Result<pb::VolumeRecords> Volume::export_records() const {
-  TRY_ASSIGN(pb::VolumeRecords records, load_records(*state_));
+  TRY_ASSIGN(pb::VolumeRecords records,
+             load_records(*state_, make_volume_range(state_->get_id(), VolumeTable::kRecords)));
   for (pb::ExecutedRequest& request :
        state_->get_context().requests.list_records(state_->get_id())) {
     *records.add_requests() = std::move(request);

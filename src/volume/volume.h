@@ -67,7 +67,10 @@ class Volume {
   Result<> mutate_and_wait(const TransactionHook& body) const;
   Result<SnapshotPin> create_snapshot() const;  // Without a label.
   Result<std::vector<InodeId>> list_orphans() const;
-  Result<pb::VolumeRecords> list_records() const;  // Without request results.
+  Result<pb::VolumeRecords> list_records() const;  // Without request results and the audit log.
+  // Those with first_id <= ID < end_id.
+  Result<pb::VolumeRecords> list_records(RecordTable table, uint64_t first_id,
+                                         uint64_t end_id) const;
   // All durable records and request results, for Transaction::import_records on a move's target.
   Result<pb::VolumeRecords> export_records() const;
   // The change stream from `base` (0: empty) to `snapshot`. The source pins both. Only reading it

@@ -26,6 +26,7 @@ VolumeState::VolumeState(PartitionContext& context, StorageId id, const VolumeIn
       durable_info_(info),
       has_durable_staging_(info.metadata->has_staging()),
       record_keys_(!info.metadata->has_used_records()),
+      audit_tail_keys_(!info.metadata->has_used_records()),
       latest_info_(info),
       first_new_inode_{info.usage.next_inode},
       is_stored_(is_stored) {
@@ -96,6 +97,7 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
   // What this call has read from the store, in case the cache evicts it at once.
   std::optional<NodePtr> live_node;
   std::optional<NodePtr> old_node;
+  RecordKeySet* const key_set = find_key_set(key);
   std::shared_lock lock(mutex_);
   while (true) {
     TRY(check_view_locked(snapshot));
@@ -106,7 +108,7 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
       if (snapshot == kLiveView) return nullptr;
     }
 
-    if (key.is_record() && !record_keys_.may_contain(key) && !pending_nodes_.contains(key))
+    if (key_set != nullptr && !key_set->may_contain(key) && !pending_nodes_.contains(key))
       return nullptr;
 
     NodeCacheKey cache_key{id_, key};
@@ -123,9 +125,9 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
 
     if (mode == ReadMode::kMemoryOnly) return store::make_would_block_error();
     const uint32_t publication_count = get_publication_count(key);
-    const bool needs_record_keys = key.is_record() && !record_keys_.is_complete();
+    const bool needs_record_keys = key_set != nullptr && !key_set->is_complete();
     lock.unlock();
-    if (needs_record_keys) load_record_keys();
+    if (needs_record_keys) load_record_keys(*key_set);
     TRY_ASSIGN(NodePtr node, load_node(cache_key));
     if (node && snapshot == kLiveView && visibility == Visibility::kDurable &&
         key == NodeKey::for_inode(key.inode) && context_.node_cache.is_half_empty(cache_key))
@@ -195,13 +197,22 @@ void VolumeState::load_adjacent_inodes(InodeId inode) {
   }
 }
 
+RecordKeySet* VolumeState::find_key_set(NodeKey key) {
+  if (!key.is_record() || key.get_table() > RecordTable::kAuditTails) return nullptr;
+  return key.get_table() == RecordTable::kAuditTails ? &audit_tail_keys_ : &record_keys_;
+}
+
 // After a failure the set stays incomplete, and each lookup reports its own error.
-void VolumeState::load_record_keys() {
+void VolumeState::load_record_keys(RecordKeySet& key_set) {
   std::unique_lock lock(mutex_);
-  const std::optional<uint64_t> token = record_keys_.start_scan();
+  const std::optional<uint64_t> token = key_set.start_scan();
   if (!token) return;
   lock.unlock();
-  store::Cursor cursor(get_store().get_index(), make_volume_range(id_, VolumeTable::kRecords));
+  store::Cursor cursor(
+      get_store().get_index(),
+      &key_set == &record_keys_
+          ? make_record_range(id_, {}, RecordTable::kAuditTails)
+          : make_record_range(id_, RecordTable::kAuditTails, RecordTable::kAuditChunks));
   std::vector<NodeKey> keys;
   while (keys.size() <= RecordKeySet::kMaxKeyCount) {
     const auto entry = cursor.read_next();
@@ -210,7 +221,7 @@ void VolumeState::load_record_keys() {
     keys.push_back(parse_node_key((*entry)->key).node);
   }
   lock.lock();
-  record_keys_.finish_scan(*token, keys);
+  key_set.finish_scan(*token, keys);
 }
 
 Result<NodePtr> VolumeState::load_version(const VersionKey& key) const {

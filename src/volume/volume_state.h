@@ -96,7 +96,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Result<NodePtr> resolve_node(NodeKey key, SnapshotId snapshot, ReadMode mode,
                                Visibility visibility);
   Result<NodePtr> load_node(const NodeCacheKey& key) const;
-  void load_record_keys();
+  // Null for a node that is no record, and for the audit log's chunks, which are rarely looked up.
+  RecordKeySet* find_key_set(NodeKey key);
+  void load_record_keys(RecordKeySet& key_set);
   void load_adjacent_inodes(InodeId inode);
   // These need mutex_.
   Result<> check_view_locked(SnapshotId snapshot) const;
@@ -144,6 +146,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // By hash of the key. A node that was read from the store is current if its count is unchanged.
   std::array<uint32_t, 64> publication_counts_{};
   RecordKeySet record_keys_;
+  RecordKeySet audit_tail_keys_;  // Separate, so that many users do not overflow `record_keys_`.
   std::map<SnapshotId, SnapshotPin> pins_;  // A snapshot is pinned while its value has a copy.
 
   std::mutex queue_mutex_;

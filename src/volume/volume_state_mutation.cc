@@ -259,7 +259,8 @@ void VolumeState::publish(const Publication& publication) {
     --pending_acl_change_count_;
   }
   for (const Publication::NodeChange& change : publication.live_nodes) {
-    if (change.key.is_record()) record_keys_.apply_change(change.key, change.after != nullptr);
+    if (RecordKeySet* const key_set = find_key_set(change.key))
+      key_set->apply_change(change.key, change.after != nullptr);
     const auto pending = pending_nodes_.find(change.key);
     if (--pending->second.commit_count > 0) {
       pending->second.durable = change.after;

@@ -28,7 +28,7 @@ TABLE = [
     (ANYONE, "AcquireVolumeLease ApplyChanges ReleaseVolumeLease"),
     (ANYONE, "LookupVolume ListServers ConfirmMajority GetIdentity LogIn LogOut EnrolServer"),
     (USERS, "ListVolumes StartJob WatchJobs ListJobs CancelJob RenewToken DiffVolume"),
-    (USERS, "AwaitNameChange"),
+    (USERS, "AwaitNameChange ListFileAudit"),
     (USERS, "LookupPrincipals ListPrincipals CreatePrincipals UpdatePrincipal ChangeGroupMembers"),
     (OPERATORS, "UpdateVolume AllocateIds UndeleteVolume RetireStore UpdateServer ListTokenKeys"),
     (OPERATORS, "SampleLoad SetUserCap AcceptLoss AddPartition GetReplicaState FindRevokedAccess"),
@@ -52,6 +52,7 @@ TABLE = [
     ({"gateway"}, "IssueGatewayToken"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),
+    (ADMINISTRATORS, "SyncPrincipals"),
     (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords SkipLostNumbers"),
 ]
 ALLOWED_CALLERS = {method: callers for callers, methods in TABLE for method in methods.split()}

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "base/file_types.h"
+#include "fileserver/audit/audited_changes.h"
 #include "fileserver/calls/access_history.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/mutations.h"
@@ -19,6 +20,7 @@ struct Name {
 
   InodeId get_directory_id() const { return InodeId{directory.inode()}; }
   InodeId get_child_id() const { return InodeId{child->inode()}; }
+  AuditedName describe_for_audit() const { return {get_directory_id(), text, child}; }
 };
 
 Result<Name> read_name(MutationContext& context, uint64_t directory, std::string_view text) {
@@ -234,6 +236,7 @@ Result<> remove_replaced_name(MutationContext& context, const Name& name, pb::Fi
                               pb::FileStatus& child_status) {
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
   TRY(check_replacement(name, new_type));
+  TRY(audit_removal(context, name.describe_for_audit(), /*is_replaced=*/true));
   return remove_name(context, name, false, child_status);
 }
 
@@ -277,6 +280,7 @@ Result<bool> remove_descendant(MutationContext& context, const Name& name) {
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(leaf->get_child_id()));
   TRY_ASSIGN(const auto sharing_directories, list_sharing_directories(*inode));
   pb::FileStatus hidden_status;
+  TRY(audit_removal(context, leaf->describe_for_audit(), /*is_replaced=*/false));
   TRY(remove_name(context, *leaf, child.type() == pb::FILE_TYPE_DIRECTORY, hidden_status));
   TRY(report_directory(context, {&*leaf}, hidden_status));
   context.effects.statuses.clear();
@@ -332,6 +336,7 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
     reply.set_has_removed_descendant(has_removed_descendant);
     if (has_removed_descendant) return {};
   }
+  TRY(audit_removal(context, name.describe_for_audit(), /*is_replaced=*/false));
   TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
   return report_directory(context, {&name}, *reply.mutable_directory());
 }
@@ -352,6 +357,9 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
   if (request.has_expected_target_inode())
     TRY(check_expected_inode(target, request.expected_target_inode()));
 
+  if (!is_same_inode)
+    TRY(audit_rename(context, source.describe_for_audit(), target.describe_for_audit(),
+                     is_exchange));
   bool is_orphan = false;
   if (target.child && !is_exchange && !is_same_inode) {
     if (request.mode() == pb::RENAME_MODE_REPLACE)

@@ -10,6 +10,7 @@ namespace cellfs::fileserver {
 
 inline constexpr int kMaxBatchSize = 10'000;  // Volumes or labels in one call.
 
+void add_audit_handlers(rpc::Server& server, Context& context);
 void add_claim_handlers(rpc::Server& server, Context& context);
 void add_listing_handlers(rpc::Server& server, Context& context);
 void add_name_handlers(rpc::Server& server, Context& context);

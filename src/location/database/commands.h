@@ -64,6 +64,8 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
                                    const pb::UpdatePrincipal::Request& request);
 Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
                                       const pb::ChangeGroupMembers::Request& request);
+Reply<pb::SyncPrincipals> execute(const Transaction& transaction,
+                                  const pb::SyncPrincipals::Request& request);
 Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
                                     const pb::ReturnPrincipals::Request& request);
 Reply<pb::IssueTokens> execute(const Transaction& transaction,
@@ -100,7 +102,7 @@ using WriteMethods =
                pb::RegisterServer, pb::RetireStore, pb::UpdateServer, pb::ChangeMember,
                pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::RevokeServer,
                pb::UpdateTokenKeys, pb::ImportDatabase, pb::SetStandby, pb::SetStandbyDefault,
-               pb::ProposeStandbyChanges, pb::ReturnPrincipals>;
+               pb::ProposeStandbyChanges, pb::ReturnPrincipals, pb::SyncPrincipals>;
 // Their replies hold claims. The member that received the call signs them, so no token is stored.
 using SigningWriteMethods = MethodList<pb::IssueTokens, pb::IssueJobToken, pb::InviteServer>;
 // Only members issue these, so no server has a handler for them.

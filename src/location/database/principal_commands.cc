@@ -128,6 +128,15 @@ void classify_holder(Database& database, const pb::NewPrincipal& imported) {
   if (classified.origin() != holder->origin()) store_principal(database, std::move(classified));
 }
 
+Result<> check_new_name(const Database& database, const std::string& name, bool is_group) {
+  TRY((is_group ? validate_group_name : validate_user_name)(name));
+  if (database.directory.find_by_name(name))
+    return make_error(ErrorCode::kExists, "a user or group named {} exists", name);
+  if (name == "system" || name.starts_with("system:"))
+    return make_error(ErrorCode::kInvalidArgument, "the name {} is reserved", name);
+  return {};
+}
+
 Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal& request) {
   Database& database = transaction.database;
   if (request.origin() == pb::ID_ORIGIN_RESERVED) return reserve_id(transaction, request.id());
@@ -136,12 +145,7 @@ Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal
   if (!transaction.has_role(pb::ROLE_ADMINISTRATOR))
     TRY(check_personal_group(transaction, request));
   if (is_imported(request.origin())) classify_holder(database, request);
-  if (database.directory.find_by_name(request.name())) {
-    return make_error(ErrorCode::kExists, "a user or group named {} exists", request.name());
-  }
-  if (request.name() == "system" || request.name().starts_with("system:")) {
-    return make_error(ErrorCode::kInvalidArgument, "the name {} is reserved", request.name());
-  }
+  TRY(check_new_name(database, request.name(), request.is_group()));
   if (request.id() != 0 && (request.id() < 0) != request.is_group()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid {} ID {}: users are positive and groups negative", kind,
@@ -233,7 +237,80 @@ void set_membership(const Transaction& transaction, int32_t group_id, const std:
   if (is_member != was_member) store_principal(database, std::move(member));
 }
 
+Result<pb::Principal> make_linked_principal(Database& database,
+                                            const pb::SyncPrincipals::Change& change) {
+  TRY(check_new_name(database, change.name(), change.is_group()));
+  const bool is_id_free = !change.is_group() && change.preferred_id() > 0 &&
+                          database.directory.find_by_id(change.preferred_id()) == nullptr;
+  pb::Principal principal;
+  principal.set_id(is_id_free ? change.preferred_id()
+                              : allocate_principal_id(database, change.is_group()));
+  principal.set_name(change.name());
+  if (change.is_group()) principal.set_owner(std::to_underlying(auth::kAdministratorsGroup));
+  return principal;
+}
+
+Result<pb::Principal> copy_linked_principal(const Transaction& transaction,
+                                            const pb::SyncPrincipals::Change& change) {
+  const pb::Principal* stored = transaction.database.directory.find_by_id(change.id());
+  if (!stored || stored->is_removed() || stored->ldap().entry_id() != change.expected_entry_id()) {
+    return make_error(ErrorCode::kConflict, "ID {} was removed or linked to another LDAP entry",
+                      change.id());
+  }
+  if (is_system_principal(*stored) || PrincipalId{stored->id()} == auth::kInitialAdministrator ||
+      stored->id() == transaction.command.user()) {
+    return make_error(ErrorCode::kNotPermitted, "a sync cannot change {}", stored->name());
+  }
+  pb::Principal principal = *stored;
+  if (!change.name().empty() && change.name() != stored->name()) {
+    TRY(check_new_name(transaction.database, change.name(), stored->id() < 0));
+    principal.set_name(change.name());
+  }
+  return principal;
+}
+
+// Returns the principal's ID.
+Result<int32_t> sync_principal(const Transaction& transaction,
+                               const pb::SyncPrincipals::Change& change) {
+  constexpr size_t kMaxEntryIdBytes = 128;
+  const std::string& entry_id =
+      change.entry_id().empty() ? change.expected_entry_id() : change.entry_id();
+  if (entry_id.empty() || entry_id.size() > kMaxEntryIdBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "entry_id must have 1 to {} bytes",
+                      kMaxEntryIdBytes);
+  }
+  if (!change.home_name().empty()) TRY(validate_user_name(change.home_name()));
+  TRY_ASSIGN(pb::Principal principal, change.id() == 0
+                                          ? make_linked_principal(transaction.database, change)
+                                          : copy_linked_principal(transaction, change));
+  pb::LdapLink& link = *principal.mutable_ldap();
+  link.set_entry_id(entry_id);
+  if (!change.home_name().empty()) link.set_home_name(change.home_name());
+  const bool may_change_state = !principal.is_disabled() || link.is_disabled_by_sync();
+  if (change.has_is_disabled() && principal.id() > 0 && may_change_state) {
+    principal.set_is_disabled(change.is_disabled());
+    link.set_is_disabled_by_sync(change.is_disabled());
+    if (change.is_disabled()) principal.set_revocation_time_ns(transaction.command.time_ns());
+  }
+  const int32_t id = principal.id();
+  store_principal(transaction.database, std::move(principal));
+  return id;
+}
+
 }  // namespace
+
+Reply<pb::SyncPrincipals> execute(const Transaction& transaction,
+                                  const pb::SyncPrincipals::Request& request) {
+  TRY(check_batch_size(request.changes_size()));
+  pb::SyncPrincipals::Reply reply;
+  for (const pb::SyncPrincipals::Change& change : request.changes()) {
+    pb::PrincipalResult& result = *reply.add_results();
+    const Result<int32_t> id = sync_principal(transaction, change);
+    if (id) result.mutable_principal()->set_id(*id);
+    if (!id) *result.mutable_error() = to_proto(id.error());
+  }
+  return reply;
+}
 
 Reply<pb::CreatePrincipals> execute(const Transaction& transaction,
                                     const pb::CreatePrincipals::Request& request) {
@@ -260,6 +337,8 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
     principal.set_owner(owner.id());
   }
   if (request.has_is_disabled()) principal.set_is_disabled(request.is_disabled());
+  if (request.has_is_disabled() && principal.has_ldap() && transaction.has_rule_version(7))
+    principal.mutable_ldap()->clear_is_disabled_by_sync();
   principal.set_is_removed(request.is_removed());
   if (request.has_revoked_token()) {
     pb::RevokedToken& token = *principal.add_revoked_tokens() = request.revoked_token();

@@ -116,9 +116,9 @@ Result<> ServerConnection::register_session(SessionId session) {
   shard_->add_memory_usage(*account_, -std::exchange(buffer_size_, 0));
   account_ = shard_->assign_account(*this, identity);
   const std::string address = format_peer_address(transport_->get_socket());
+  host_ = address.substr(0, address.rfind(':'));
   credits_.join_gate(account_->gate_flow);
-  shard_->get_context().credits.add_member(credits_, identity.user,
-                                           address.substr(0, address.rfind(':')));
+  shard_->get_context().credits.add_member(credits_, identity.user, host_);
   phase_ = Phase::kEstablished;
   timer_.cancel();
   ++shard_->get_metrics().handshake_count;

@@ -35,6 +35,8 @@ class Peer {
   virtual Notifier make_notifier() = 0;
   // The tls-exporter value (RFC 9266) of the connection.
   virtual std::string get_channel_binding() const = 0;
+  // The client's IP address. It does not change after the handshake, so any thread may read it.
+  virtual std::string_view get_host() const = 0;
 
   // Belongs to the handlers, on the connection's loop only. Reset after the disconnect handlers.
   std::shared_ptr<void> handler_state;

@@ -19,6 +19,7 @@ class ServerConnection : public Peer,
 
   SessionId get_session() const override { return session_; }
   std::string get_channel_binding() const override { return channel_binding_; }
+  std::string_view get_host() const override { return host_; }
   Notifier make_notifier() override;
 
   // These do nothing once the connection has ended.
@@ -125,6 +126,7 @@ class ServerConnection : public Peer,
   SessionId session_{};
   ClientDigests digests_;
   std::string channel_binding_;
+  std::string host_;
   TimePoint notification_time_;  // Of the last one.
 };
 
