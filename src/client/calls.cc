@@ -416,8 +416,10 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
       execution_window = std::min(2 * execution_window, kAttemptTimeout);
     // Later mutations wait for this one's request ID, and the lease's holder may wait for those.
     // The server has found that it is no duplicate, so the caller sends it under a new ID.
-    if (result.error().detail == kParkedCallDetail && call.sequence < volume.abandoned_sequence)
+    if (call.is_mutation && result.error().detail == kParkedCallDetail &&
+        call.sequence < volume.abandoned_sequence) {
       co_return std::unexpected(std::move(result).error());
+    }
     if (client.has_new_token(result.error(), send_time) || awaits_login()) continue;
     if (classify_error(result.error()) == ErrorKind::kFinal) {
       result = std::unexpected(attribute_disk_error(server, std::move(result).error()));

@@ -152,6 +152,12 @@ class Client {
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
   // closed, or until forget_locks.
   Task<Result<>> set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options = {});
+  // Like set_lock without `waits`. Returns whether the server has also delegated the file's locks.
+  Task<Result<bool>> request_lock_delegation(OpenFile file, pb::FileLock lock, CallOptions options);
+  // Ends a delegation with `locks`, of which the last unlocks the lease. Like an unlock, it is
+  // repeated in the background after a failure, and precedes the file's later locks.
+  Task<Result<>> return_lock_delegation(OpenFile file, std::vector<pb::FileLock> locks,
+                                        CallOptions options);
   static bool is_lock_lost(const OpenFile& file);
   static const LockGrant& get_lock_grant(const OpenFile& file);
   // `handler` runs at each pb::RecallLease of the file. See client/exclusive_lease.h.

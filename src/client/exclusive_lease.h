@@ -2,6 +2,9 @@
 // performs the actions. See docs/internals/consistency.md.
 //
 //   absent -> acquiring -> held -> purging -> flushing -> releasing -> absent
+//
+// The phases concern pages. The *delegation* of the file's locks is granted with a lock, in the
+// phase absent or held, and ends with the next release. Without pages, that needs no purge or flush.
 #pragma once
 
 #include <boost/icl/interval_set.hpp>
@@ -22,19 +25,30 @@ class ExclusiveLease {
     kFlushVolume,  // Have the writes that are queued now, to any file, acknowledged or refused.
     kFlushFile,    // Have those to this file stored or refused.
     kDowngrade,
-    kRelease,
+    kRelease,  // If is_delegated, store the file's locks first.
   };
 
   // Lets a thread use the page for which it has waited. It affects only speed.
   static constexpr Duration kTimeSlice = 3ms;
   // The purge starts this long before the server may give the lease to another client.
   static constexpr Duration kExpiryLeadTime = 1s;
+  // A delegation without pages is returned after this long without use, because other clients'
+  // locks would wait for it if this one froze.
+  static constexpr Duration kMaxIdleDuration = 2s;
+  // No delegation is requested for this long after a recall, so that shared files do not thrash.
+  static constexpr Duration kRecallBackoff = 5s;
 
   // Does nothing unless the lease is absent, so a user repeats it after each change.
   void request_acquisition();
   // A recall waits for the users that exist at the grant, so that each grant makes progress.
   uint64_t add_user();
   void remove_user(uint64_t user, TimePoint now);
+
+  // Call it for each lock that goes to the server. If it returns true, the call must request the
+  // delegation, and handle_delegation_reply must follow, also after a failure.
+  bool request_delegation(TimePoint now);
+  void handle_delegation_reply(bool is_granted, TimePoint now);
+  void record_local_lock(TimePoint now) { last_use_time_ = now; }  // Or an unlock.
 
   void handle_recall(bool is_in_cycle);
   // Returns the lease without waiting for its users.
@@ -51,6 +65,14 @@ class ExclusiveLease {
   TimePoint get_wake_time(TimePoint expiry) const;
 
   bool is_absent() const { return phase_ == Phase::kAbsent; }
+  // Whether the server's copy of this client's locks is out of date.
+  bool is_delegated() const { return delegation_ == Delegation::kGranted; }
+  // Otherwise a change of a lock waits until is_delegated is false, and goes to the server.
+  bool grants_locks() const {
+    return is_delegated() && !is_surrendered_ && phase_ != Phase::kReleasing;
+  }
+  // Whether the server may have a lease of this client, for pages or for locks.
+  bool has_tenure() const { return !is_absent() || delegation_ != Delegation::kNone; }
   // Whether there are pages that no other client can make stale.
   bool covers_pages() const { return accepts_write_backs() && !is_surrendered_; }
   // Whether data of `data_version` may enter a page that programs can change.
@@ -68,11 +90,13 @@ class ExclusiveLease {
 
  private:
   enum class Phase : uint8_t { kAbsent, kAcquiring, kHeld, kPurging, kFlushing, kReleasing };
+  enum class Delegation : uint8_t { kNone, kRequested, kGranted };
 
   bool has_first_users() const { return !users_.empty() && *users_.begin() <= last_first_user_; }
   bool is_finished(Action action) const { return finished_actions_.contains(action); }
   std::optional<Action> start_action(Action action);
-  std::optional<Action> take_flush_action();
+  std::optional<Action> take_flush_action(TimePoint now);
+  std::optional<Action> start_release(TimePoint now);
   void end_tenure();
 
   Phase phase_ = Phase::kAbsent;
@@ -82,6 +106,11 @@ class ExclusiveLease {
   bool is_recalled_ = false;
   bool is_in_cycle_ = false;
   bool is_surrendered_ = false;
+
+  Delegation delegation_ = Delegation::kNone;
+  TimePoint last_use_time_;
+  // Empty before the first lock. A program that locks once would only pay for the release.
+  std::optional<TimePoint> next_delegation_time_;
 
   std::set<uint64_t> users_;
   uint64_t last_user_ = 0;

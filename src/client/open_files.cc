@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/lock_delegation.h"
 #include "client/coherence.h"
 #include "client/prefetch.h"
 #include "client/reads.h"
@@ -27,7 +28,8 @@ struct OpenInode : std::enable_shared_from_this<OpenInode> {
   std::function<bool()> lock_loss_handler;
   std::function<void(bool)> recall_handler;
   std::optional<SharedResult> pending_lock_call;
-  // Oldest first. Renewals cover all locks of the token, so one that failed must be repeated.
+  // Oldest first. Renewals cover all locks of the token, so one that failed must be repeated. The
+  // locks that return a delegation count as unlocks.
   std::list<pb::FileLock> pending_unlocks;
   bool is_repeating_unlocks = false;
 };
@@ -181,13 +183,18 @@ Task<Result<bool>> renew_lock(Client& client, const OpenInode& file, uint64_t lo
   co_return reply.lost_lock_inodes_size() == 0;
 }
 
+pb::SetLock::Request make_lock_request(const pb::FileLock& lock) {
+  pb::SetLock::Request request;
+  *request.mutable_lock() = lock;
+  return request;
+}
+
 // All attempts share one request ID. Under a new one, a repeated unlock would find that its first
 // execution has ended the token, and report the lock as lost.
-Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lock,
-                         const CallOptions& options) {
-  pb::SetLock::Request request;
+Task<Result<pb::SetLock::Reply>> send_lock(Client& client, OpenInode& file,
+                                           pb::SetLock::Request request,
+                                           const CallOptions& options) {
   request.set_inode(std::to_underlying(file.inode));
-  *request.mutable_lock() = lock;
   request.mutable_header()->set_reply_when_durable(true);
   Cancellation cancellation;
   Timer timer(client.get_loop());
@@ -201,45 +208,60 @@ Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lo
     file.is_lock_lost |= reply.error().code == ErrorCode::kOutcomeUnknown && file.grant.token != 0;
     co_return std::unexpected(reply.error());
   }
-  const bool is_unlock = lock.mode() == pb::LOCK_MODE_UNLOCKED;
+  const bool is_unlock = !file.pending_unlocks.empty();
   // The hold begins before the commit, and nothing renews a new token until its reply arrives.
   if (!is_unlock && file.grant.token == 0 &&
       Clock::now() >= start_time + kInitialHoldDuration / 2) {
     start_time = Clock::now();
     CO_TRY_ASSIGN(const bool is_held,
                   co_await renew_lock(client, file, reply->lock_token(), call_options));
-    if (!is_held) co_return co_await send_lock(client, file, lock, options);
+    if (!is_held) co_return co_await send_lock(client, file, std::move(request), options);
   }
   // The locks may have been forgotten during a repeated unlock.
   if (!is_unlock || file.grant.token != 0) file.grant.token = reply->lock_token();
-  if (is_unlock) co_return {};
+  if (is_unlock) co_return reply;
   file.grant.expiry = std::max(file.grant.expiry, start_time + kInitialHoldDuration);
   file.grant.attributes = reply->status().attributes();
-  co_return {};
+  co_return reply;
 }
 
 Task<Result<>> send_pending_unlocks(Client& client, OpenInode& file, const CallOptions& options) {
-  for (; !file.pending_unlocks.empty(); file.pending_unlocks.pop_front()) {
-    if (file.grant.token != 0 && !file.is_lock_lost)
-      CO_TRY(co_await send_lock(client, file, file.pending_unlocks.front(), options));
+  std::list<pb::FileLock>& unlocks = file.pending_unlocks;
+  while (!unlocks.empty() && file.grant.token != 0 && !file.is_lock_lost) {
+    pb::SetLock::Request request = make_lock_request(unlocks.front());
+    auto end = std::next(unlocks.begin());
+    for (; end != unlocks.end() && request.more_locks_size() < kMaxMoreLockCount; ++end)
+      *request.add_more_locks() = *end;
+    CO_TRY_ASSIGN(const auto reply, co_await send_lock(client, file, std::move(request), options));
+    unlocks.erase(unlocks.begin(),
+                  reply.has_applied_more_locks() ? end : std::next(unlocks.begin()));
   }
+  unlocks.clear();
   co_return {};
 }
 
-// Sends the pending unlocks, and then `lock` unless it is null.
-Task<Result<>> change_lock(Client& client, OpenInode& file, const pb::FileLock* lock,
-                           const CallOptions& options) {
+struct LockCall {
+  std::vector<pb::FileLock> unlocks = {};
+  std::optional<pb::SetLock::Request> acquisition = {};
+};
+
+// Sends the pending unlocks, and then `lock_call`. The reply is that of the acquisition.
+Task<Result<pb::SetLock::Reply>> change_lock(Client& client, OpenInode& file, LockCall lock_call,
+                                             const CallOptions& options) {
   while (file.pending_lock_call) {
     CO_TRY(co_await file.pending_lock_call->wait(client.get_loop(), options));
   }
-  if (lock != nullptr && lock->mode() == pb::LOCK_MODE_UNLOCKED)
-    file.pending_unlocks.push_back(*std::exchange(lock, nullptr));
+  std::ranges::move(lock_call.unlocks, std::back_inserter(file.pending_unlocks));
   const SharedResult call = file.pending_lock_call.emplace();
-  Result<> result = co_await send_pending_unlocks(client, file, options);
-  if (result && lock != nullptr) result = co_await send_lock(client, file, *lock, options);
+  Result<pb::SetLock::Reply> reply;
+  if (const Result<> result = co_await send_pending_unlocks(client, file, options); !result) {
+    reply = std::unexpected(result.error());
+  } else if (lock_call.acquisition) {
+    reply = co_await send_lock(client, file, *std::move(lock_call.acquisition), options);
+  }
   file.pending_lock_call.reset();
   call.set_result({});
-  co_return result;
+  co_return reply;
 }
 
 Task<> repeat_unlocks(Client& client, ClientState& state, std::weak_ptr<OpenInode> weak_file) {
@@ -249,9 +271,18 @@ Task<> repeat_unlocks(Client& client, ClientState& state, std::weak_ptr<OpenInod
     if (!file || file->volume == nullptr || state.is_closed()) break;
     const CallOptions options{.deadline = Clock::now() + kNoTimeout,
                               .cancellation = &state.shutdown};
-    std::ignore = co_await change_lock(client, *file, nullptr, options);
+    std::ignore = co_await change_lock(client, *file, {}, options);
     is_repeating = file->is_repeating_unlocks = !file->pending_unlocks.empty();
   }
+}
+
+Task<Result<pb::SetLock::Reply>> run_lock_call(Client& client, ClientState& state, OpenFile file,
+                                               LockCall lock_call, CallOptions options) {
+  state.set_default_deadline(options);
+  auto reply = co_await change_lock(client, *file, std::move(lock_call), options);
+  if (!file->pending_unlocks.empty() && !std::exchange(file->is_repeating_unlocks, true))
+    state.spawn_background(repeat_unlocks(client, state, file));
+  co_return reply;
 }
 
 }  // namespace
@@ -396,16 +427,34 @@ Task<Result<>> Client::set_lock(OpenFile file, pb::FileLock lock, bool waits, Ca
   poll.set_inode(std::to_underlying(file->inode));
   *poll.mutable_lock() = lock;
   poll.set_max_wait_ms(to_milliseconds(kLockPollDuration));
+  const LockCall lock_call = lock.mode() == pb::LOCK_MODE_UNLOCKED
+                                 ? LockCall{.unlocks = {lock}}
+                                 : LockCall{.acquisition = make_lock_request(lock)};
   while (true) {
-    state_->set_default_deadline(options);
-    const Result<> result = co_await change_lock(*this, *file, &lock, options);
-    if (!file->pending_unlocks.empty() && !std::exchange(file->is_repeating_unlocks, true))
-      state_->spawn_background(repeat_unlocks(*this, *state_, file));
-    if (result || result.error().code != ErrorCode::kLocked || !waits) co_return result;
+    const auto reply = co_await run_lock_call(*this, *state_, file, lock_call, options);
+    if (reply) co_return {};
+    if (reply.error().code != ErrorCode::kLocked || !waits)
+      co_return std::unexpected(reply.error());
     options.deadline = Clock::now() + kLockPollDuration + state_->options.timeout;
     CO_TRY(co_await read<pb::TestLock>(file->view, poll, options));
     options.deadline = {};
   }
+}
+
+Task<Result<bool>> Client::request_lock_delegation(OpenFile file, pb::FileLock lock,
+                                                   CallOptions options) {
+  LockCall lock_call{.acquisition = make_lock_request(lock)};
+  lock_call.acquisition->set_requests_delegation(true);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await run_lock_call(*this, *state_, file, std::move(lock_call), options));
+  co_return reply.is_delegated();
+}
+
+Task<Result<>> Client::return_lock_delegation(OpenFile file, std::vector<pb::FileLock> locks,
+                                              CallOptions options) {
+  LockCall lock_call{.unlocks = std::move(locks)};
+  CO_TRY(co_await run_lock_call(*this, *state_, file, std::move(lock_call), options));
+  co_return {};
 }
 
 }  // namespace cellfs::client

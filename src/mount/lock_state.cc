@@ -63,6 +63,39 @@ std::vector<LockChange> HeldLocks::apply_change(const LockChange& change) {
   return undo;
 }
 
+size_t HeldLocks::count_locks() const {
+  size_t count = 0;
+  for (const auto& [owner, ranges] : ranges_by_owner_) count += ranges.size();
+  return count;
+}
+
+std::vector<pb::FileLock> HeldLocks::list_program_locks() const {
+  std::vector<pb::FileLock> locks;
+  for (const auto& [owner, ranges] : ranges_by_owner_) {
+    if (owner.first == pb::LOCK_KIND_MAPPING) continue;
+    for (const auto& [offset, held] : ranges) {
+      pb::FileLock* last = offset == ranges.begin()->first ? nullptr : &locks.back();
+      if (last != nullptr && last->mode() == held.lock.mode() && get_range(*last).end == offset) {
+        *last = copy_with_range(held, last->offset(), get_end(held)).lock;
+      } else {
+        locks.push_back(held.lock);
+      }
+    }
+  }
+  return locks;
+}
+
+std::optional<pb::FileLock> HeldLocks::find_conflict(const pb::FileLock& lock) const {
+  for (pb::FileLock& held : list_program_locks()) {
+    if (held.kind() == lock.kind() && held.owner() != lock.owner() &&
+        (held.mode() == pb::LOCK_MODE_EXCLUSIVE || lock.mode() == pb::LOCK_MODE_EXCLUSIVE) &&
+        get_range(held).overlaps(get_range(lock))) {
+      return std::move(held);
+    }
+  }
+  return std::nullopt;
+}
+
 bool HeldLocks::has_locks(pb::LockKind kind, uint64_t owner) const {
   return ranges_by_owner_.contains({kind, owner});
 }

@@ -37,6 +37,10 @@ class HeldLocks {
   std::vector<LockChange> apply_change(const LockChange& change);
 
   bool is_empty() const { return ranges_by_owner_.empty(); }
+  size_t count_locks() const;
+  std::vector<pb::FileLock> list_program_locks() const;  // All but mapping locks.
+  // Another owner's lock that prevents `lock`, joined with its neighbors of the same mode.
+  std::optional<pb::FileLock> find_conflict(const pb::FileLock& lock) const;
   bool has_locks(pb::LockKind kind, uint64_t owner) const;
   std::vector<uint64_t> list_range_owners() const;
   bool has_exclusive_lock() const;  // A mapping lock does not count.
@@ -54,10 +58,12 @@ class HeldLocks {
 
 struct LockState {
   // Without any, I/O continues after the server has freed the file's locks.
-  bool has_program_locks() const { return !held.is_empty() || is_unlocking; }
+  bool has_program_locks() const { return !held.is_empty() || !unlock_undo.empty(); }
 
   HeldLocks held;
-  bool is_unlocking = false;  // The server may still have a lock that has left `held`.
+  // Of the unlock in progress. The server may still have a lock that has left `held`.
+  std::vector<LockChange> unlock_undo;
+  std::vector<pb::FileLock> locks_at_delegation;  // The server keeps these until the transfer.
   LockWaiter::Queues waiters;
   // Changes go to the server one at a time, in the order of their requests.
   std::optional<client::SharedResult> last_change;

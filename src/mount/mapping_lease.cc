@@ -32,7 +32,7 @@ MappingLease::MappingLease(OpenState& file) : file_(file), timer_(file.mount.loo
 
 // The timer is late after a freeze or a suspend.
 const client::ExclusiveLease& MappingLease::get_state() {
-  if (!state_.is_absent())
+  if (state_.has_tenure())
     state_.advance_time(Clock::now(), client::Client::get_lock_grant(file_.file).expiry);
   return state_;
 }
@@ -58,12 +58,31 @@ void MappingLease::notify_waiters(Result<> result) {
   std::exchange(change_, {}).set_result(std::move(result));
 }
 
+bool MappingLease::request_delegation() {
+  if (!state_.request_delegation(Clock::now())) return false;
+  install_handlers();
+  return true;
+}
+
+void MappingLease::handle_delegation_reply(bool is_granted) {
+  if (is_granted) file_.locks.locks_at_delegation = file_.locks.held.list_program_locks();
+  state_.handle_delegation_reply(is_granted, Clock::now());
+  // The request was interrupted, and the file has been closed.
+  if (file_.writer_count == 0 && file_.size_user_count == 0) state_.surrender();
+  start_actions();
+}
+
+void MappingLease::record_local_lock() {
+  state_.record_local_lock(Clock::now());
+  notify_waiters();
+}
+
 void MappingLease::record_change(const pb::FileStatus& status) {
   state_.record_change(status.previous_data_version(), status.attributes().data_version());
 }
 
 void MappingLease::start_actions() {
-  if (get_state().is_absent()) return timer_.cancel();
+  if (!get_state().has_tenure()) return timer_.cancel();
   const std::shared_ptr<OpenState> owner = file_.shared_from_this();
   while (const auto action = state_.take_action(Clock::now()))
     file_.mount.spawn(run_action(owner, *action));
@@ -113,7 +132,7 @@ Task<Result<>> MappingLease::perform_action(Action action) {
   std::unreachable();
 }
 
-Task<Result<>> MappingLease::acquire_lease() {
+void MappingLease::install_handlers() {
   client::Client::set_recall_handler(file_.file,
                                      [weak_file = file_.weak_from_this()](bool is_cycle) {
                                        if (const auto file = weak_file.lock()) {
@@ -127,6 +146,10 @@ Task<Result<>> MappingLease::acquire_lease() {
     if (file) file->lease.surrender();
     return file && !file->locks.has_program_locks();
   });
+}
+
+Task<Result<>> MappingLease::acquire_lease() {
+  install_handlers();
   if (file_.node->pages.end > 0) CO_TRY(co_await file_.mount.page_cache.purge_pages(file_, {}, {}));
   const Result<> result = co_await set_lease_lock(file_, pb::LOCK_MODE_EXCLUSIVE);
   if (!result && result.error().code == ErrorCode::kLocked) {

@@ -36,10 +36,17 @@ class MappingLease {
   Task<Result<>> await_change(client::CallOptions options);
   // The same, after starting an acquisition if the lease is absent.
   Task<Result<>> await_acquisition(client::CallOptions options);
+  // Is also set after each lock or unlock under a delegation.
+  const client::SharedResult& get_next_change() const { return change_; }
   // Starts to drop the pages and to return the lease.
   void surrender();
   // Wakes the callers of await_change.
   void notify_waiters(Result<> result = {});
+
+  // See client::ExclusiveLease. Each of the last two follows the change of HeldLocks.
+  bool request_delegation();
+  void handle_delegation_reply(bool is_granted);
+  void record_local_lock();
 
   void record_fill(ByteRange pages) { state_.record_fill(pages.start, pages.end); }
   void record_change(const pb::FileStatus& status);
@@ -47,6 +54,7 @@ class MappingLease {
  private:
   using Action = client::ExclusiveLease::Action;
 
+  void install_handlers();
   void start_actions();
   Task<> run_action(std::shared_ptr<OpenState> owner, Action action);
   Task<Result<>> perform_action(Action action);

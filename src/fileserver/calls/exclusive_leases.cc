@@ -4,6 +4,8 @@
 #include <set>
 #include <vector>
 
+#include "base/busy_error.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -12,22 +14,60 @@ pb::LockMode get_lease_mode(const pb::LockHolder& holder) {
   return lease == holder.locks().end() ? pb::LOCK_MODE_UNLOCKED : lease->mode();
 }
 
+bool excludes_access(const pb::LockHolder& holder, FileAccess access) {
+  switch (access) {
+    case FileAccess::kChangeData:
+      return get_lease_mode(holder) == pb::LOCK_MODE_EXCLUSIVE;
+    case FileAccess::kLock:
+      return get_lease_mode(holder) != pb::LOCK_MODE_UNLOCKED;
+    case FileAccess::kFindLocks:
+      return is_delegated(holder);
+  }
+  std::unreachable();
+}
+
 }  // namespace
+
+std::unexpected<Error> make_parked_call_error() {
+  auto error = make_busy_error(1ms, "another client has not yet returned its lease on the file");
+  error.error().detail = kParkedCallDetail;
+  return error;
+}
 
 // Acquiring a lease is a lock, so at most one other session has one.
 LeaseCheck check_lease(pb::LockRecord& record, const SessionKey& caller, FileAccess access,
                        const LivenessCheck& is_alive) {
   const auto holder = std::ranges::find_if(record.holders(), [&](const pb::LockHolder& candidate) {
-    const pb::LockMode mode = get_lease_mode(candidate);
-    return get_session_key(candidate) != caller &&
-           (mode == pb::LOCK_MODE_EXCLUSIVE ||
-            (mode == pb::LOCK_MODE_SHARED && access == FileAccess::kLock));
+    return get_session_key(candidate) != caller && excludes_access(candidate, access);
   });
   if (holder == record.holders().end()) return {};
   const SessionKey key = get_session_key(*holder);
   if (is_alive(key)) return {.live_holder = key};
   remove_locks(record, key);
   return {.has_fenced_holder = true};
+}
+
+// A server of 0.6 ignores the flag, but recalls the lease before it grants another session a lock.
+bool delegate_locks(pb::LockRecord& record, const SessionKey& caller) {
+  if (record.holders_size() != 1 || get_session_key(record.holders(0)) != caller) return false;
+  pb::LockHolder& holder = *record.mutable_holders(0);
+  if (get_lease_mode(holder) == pb::LOCK_MODE_UNLOCKED) {
+    pb::FileLock& lease = *holder.add_locks();
+    lease.set_kind(pb::LOCK_KIND_LEASE);
+    lease.set_mode(pb::LOCK_MODE_SHARED);
+  }
+  holder.set_is_delegated(true);
+  return true;
+}
+
+bool is_delegated(const pb::LockHolder& holder) {
+  return holder.is_delegated() && get_lease_mode(holder) != pb::LOCK_MODE_UNLOCKED;
+}
+
+bool has_delegation(const pb::LockRecord& record, const SessionKey& caller) {
+  return std::ranges::any_of(record.holders(), [&](const pb::LockHolder& holder) {
+    return get_session_key(holder) == caller && is_delegated(holder);
+  });
 }
 
 bool may_write_back(const pb::LockRecord& record, const SessionKey& caller, uint64_t lock_token) {

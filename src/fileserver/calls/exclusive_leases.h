@@ -9,7 +9,14 @@
 
 namespace cellfs::fileserver {
 
-enum class FileAccess : uint8_t { kChangeData, kLock };
+enum class FileAccess : uint8_t {
+  kChangeData,  // Waits for an exclusive lease.
+  kLock,        // Waits for any lease.
+  kFindLocks,   // Waits for a delegation, whose holder's stored locks are out of date.
+};
+
+// For a call that has waited kMaxParkDuration for a lease. Its client repeats it.
+std::unexpected<Error> make_parked_call_error();
 
 struct LeaseCheck {
   std::optional<SessionKey> live_holder;  // The access must wait until it returns its lease.
@@ -18,6 +25,11 @@ struct LeaseCheck {
 
 LeaseCheck check_lease(pb::LockRecord& record, const SessionKey& caller, FileAccess access,
                        const LivenessCheck& is_alive);
+
+// Delegates the file's locks to `caller` if it is their only holder. Returns whether it did.
+bool delegate_locks(pb::LockRecord& record, const SessionKey& caller);
+bool is_delegated(const pb::LockHolder& holder);
+bool has_delegation(const pb::LockRecord& record, const SessionKey& caller);
 
 // Whether `caller` holds the lease exclusively, under `lock_token`.
 bool may_write_back(const pb::LockRecord& record, const SessionKey& caller, uint64_t lock_token);

@@ -143,7 +143,10 @@ Result<> apply_lock(pb::LockRecord& record, const SessionKey& caller, const pb::
   erase_holders(record, [&](const pb::LockHolder& holder) {
     return find_holder_conflict(holder, caller, lock) != nullptr;
   });
-  replace_range(find_or_add_holder(record, caller, new_token), lock);
+  pb::LockHolder& own_holder = find_or_add_holder(record, caller, new_token);
+  replace_range(own_holder, lock);
+  if (lock.kind() == pb::LOCK_KIND_LEASE && lock.mode() == pb::LOCK_MODE_UNLOCKED)
+    own_holder.clear_is_delegated();
   erase_holders(record, [](const pb::LockHolder& holder) { return holder.locks().empty(); });
 
   size_t lock_count = 0;

@@ -1,8 +1,8 @@
 #include "fileserver/calls/reads.h"
 
+#include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/listing_cursor.h"
-#include "fileserver/calls/lock_record.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -378,17 +378,27 @@ Result<> execute_call(ReadContext& context, const pb::TestLock::Request& request
   TRY(context.access.require_rights(*inode,
                                     auth::kReadRight | auth::kWriteRight | auth::kLockRight));
   if (context.view.snapshot != volume::kLiveView) return {};
-  TRY_ASSIGN(const pb::LockRecord record, load_locks(context, request.inode()));
+  TRY_ASSIGN(pb::LockRecord record, load_locks(context, request.inode()));
   const auto is_alive = [&](const SessionKey& holder) {
     return context.state.holds.is_lock_holder_alive(file, holder, Clock::now(),
                                                     context.view.find_service_start());
   };
-  if (auto conflict =
-          find_lock_conflict(record, get_session_key(context.call), request.lock(), is_alive)) {
+  const SessionKey caller = get_session_key(context.call);
+  const Duration wait = Clock::now() - context.call.get_arrival_time();
+  if (const auto key = check_lease(record, caller, FileAccess::kFindLocks, is_alive).live_holder) {
+    pb::RecallLease::Request recall;
+    recall.set_volume_id(std::to_underlying(file.volume));
+    recall.set_inode(request.inode());
+    if (const auto holder = context.state.sessions.find_session(*key)) holder->send_recall(recall);
+    if (wait >= kMaxParkDuration) return make_parked_call_error();
+    context.awaited_file = file.inode;
+  } else if (auto conflict = find_lock_conflict(record, caller, request.lock(), is_alive)) {
     *reply.mutable_conflict() = *std::move(conflict);
-    const Duration max_wait = std::min<Duration>(1ms * request.max_wait_ms(), kMaxLockWait);
-    if (Clock::now() < context.call.get_arrival_time() + max_wait)
+    // The holder of a delegation waits for its own locks by itself.
+    if (wait < std::min<Duration>(1ms * request.max_wait_ms(), kMaxLockWait) &&
+        !has_delegation(record, caller)) {
       context.awaited_file = file.inode;
+    }
   }
   return {};
 }

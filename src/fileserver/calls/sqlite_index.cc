@@ -11,9 +11,11 @@ constexpr uint64_t kIsInitializedOffset = 12;
 constexpr uint64_t kWriteLockOffset = 120;       // The first byte that SQLite locks.
 constexpr uint64_t kConnectionLockOffset = 128;  // The last one.
 
+// The stored locks of a delegation are those of its grant. They include the connection's lock,
+// which SQLite acquires first, and exclusively if it is the only connection.
 bool is_sqlite_writer(const pb::LockHolder& holder) {
   bool has_lease = false;
-  bool has_write_lock = false;
+  bool has_write_lock = holder.is_delegated();
   bool has_connection_lock = false;
   for (const pb::FileLock& lock : holder.locks()) {
     const bool is_exclusive = lock.mode() == pb::LOCK_MODE_EXCLUSIVE;
@@ -25,7 +27,8 @@ bool is_sqlite_writer(const pb::LockHolder& holder) {
       return false;
     }
     has_write_lock |= is_exclusive && lock.offset() == kWriteLockOffset;
-    has_connection_lock |= !is_exclusive && last_offset == kConnectionLockOffset;
+    has_connection_lock |=
+        (!is_exclusive || holder.is_delegated()) && last_offset == kConnectionLockOffset;
   }
   return has_lease && has_write_lock && has_connection_lock;
 }
