@@ -9,10 +9,52 @@
 namespace cellfs::mount {
 namespace {
 
+void apply_extent(std::string& file, size_t offset, const std::string& data) {
+  file.resize(std::max(file.size(), offset + data.size()));
+  file.replace(offset, data.size(), data);
+}
+
 void apply_write(std::string& file, const pb::WriteFile::Request& write) {
-  const size_t offset = write.is_append() ? file.size() : write.offset();
-  file.resize(std::max(file.size(), offset + write.data().size()));
-  file.replace(offset, write.data().size(), write.data());
+  apply_extent(file, write.is_append() ? file.size() : write.offset(), write.data());
+  for (const auto& extent : write.more_extents()) apply_extent(file, extent.offset(), extent.data());
+}
+
+TEST(WriteQueue, FillsCallsWithScatteredWrites) {
+  constexpr size_t kCount = WriteQueue::kMaxExtentCountPerCall;
+  WriteQueue queue;
+  for (size_t index = 0; index <= kCount; ++index) queue.add_write(10 * index, "ab");
+  EXPECT_EQ(queue.get_extent_count(), kCount + 1);
+  const WriteQueue::Call call = queue.take_next_call().value();
+  EXPECT_EQ(call.request->more_extents_size(), kCount - 1);
+  EXPECT_FALSE(queue.take_next_call());
+  queue.finish_call(call.sequence);
+  EXPECT_EQ(queue.get_extent_count(), 1);
+  EXPECT_EQ(queue.get_byte_count(), 2);
+}
+
+TEST(WriteQueue, AddsNoExtentThatTheServerWouldMishandle) {
+  for (const WriteMode mode : {WriteMode{.forbids_overwrite = true}, {.may_add_extent = false}}) {
+    WriteQueue queue;
+    queue.add_write(0, "ab", mode);
+    queue.add_write(10, "cd", mode);
+    EXPECT_EQ(queue.get_call_count(), 2);
+  }
+}
+
+TEST(WriteQueue, ReturnsEachExtentOfFailedWritesInOrder) {
+  WriteQueue queue;
+  queue.add_write(20, "a");
+  queue.add_write(10, "b");
+  queue.seal_writes();
+  const uint64_t sequence = queue.take_next_call().value().sequence;
+  queue.add_write(20, "c");
+  queue.add_write(0, "d");
+  queue.add_write(1, "e");
+  WriteRequests requests = queue.take_unsent_writes();
+  requests.merge(queue.split_call(sequence));
+  std::vector<std::pair<uint64_t, std::string>> extents;
+  for (const auto& [key, request] : requests) extents.emplace_back(request.offset(), request.data());
+  EXPECT_EQ(extents, decltype(extents)({{20, "a"}, {10, "b"}, {20, "c"}, {0, "de"}}));
 }
 
 TEST(WriteQueue, GivesAMergedCallTheTimeOfItsLastWrite) {
@@ -34,7 +76,7 @@ TEST(WriteQueue, ReleasesTheWriteBacksOfOnePurgeAsOneCall) {
   queue.seal_writes();
   EXPECT_FALSE(queue.take_next_call());
   queue.finish_call(sent_sequence);
-  EXPECT_EQ(queue.take_next_call().value().companions.size(), 2);
+  EXPECT_EQ(queue.take_next_call().value().request->more_extents_size(), 2);
   EXPECT_FALSE(queue.take_next_call());
 }
 
@@ -91,7 +133,7 @@ TEST(WriteQueue, AnyExecutionOrderGivesTheSameFile) {
       apply_write(stored, *call->request);
       queue.finish_call(call->sequence);
       calls.erase(call);
-    } else {
+    } else if (random() % 4 == 0) {
       queue.seal_writes();
     }
     while (auto call = queue.take_next_call()) calls.push_back(*std::move(call));
