@@ -1,11 +1,15 @@
 #include "mount/attribute_changes.h"
 
+#include "auth/acl.h"
 #include "base/set_id_bits.h"
 #include "mount/dependent_changes.h"
 #include "mount/name_space.h"
 
 namespace cellfs::mount {
 namespace {
+
+// A change that only repeats the attributes leaves a change time that is at most this old.
+constexpr Duration kChangeTimePrecision = 500ms;
 
 bool changes_ownership(const pb::AttributeChanges& changes) {
   return changes.has_owner() || changes.has_group();
@@ -18,8 +22,35 @@ bool can_accompany_write(const MountState& mount, const Node& node,
          node.attributes.st_uid == mount.owners.local_user && !mount.owners.shows_only_local_user;
 }
 
+bool repeats_attributes(const pb::AttributeChanges& changes, const pb::Attributes& current) {
+  return !changes.has_size() && !changes.has_access_time_ns() &&
+         !changes.has_modification_time_ns() &&
+         (!changes.has_mode() || changes.mode() == current.mode()) &&
+         (!changes.has_owner() || changes.owner() == current.owner()) &&
+         (!changes.has_group() || changes.group() == current.group()) &&
+         (!changes.clears_set_id_bits() || get_set_id_bits(current.mode()) == 0);
+}
+
+// rsync, SQLite and many others give a new file the mode or the owner that it has already. Returns
+// the file's status if `changes` need no call.
+std::optional<client::Status> find_unchanged_status(Request& request, const Node& node,
+                                                    const pb::AttributeChanges& changes) {
+  const auto state = node.open_state.lock();
+  if (!node.is_read_write() || (state && !state->write_back.writes.is_empty())) return std::nullopt;
+  const TimePoint now = Clock::now();
+  std::optional<client::Status> status = request.client.find_status(node.view, node.inode);
+  if (!status || status->cache_expiry <= now || (status->rights & auth::kWriteRight) == 0 ||
+      !repeats_attributes(changes, status->attributes)) {
+    return std::nullopt;
+  }
+  const Duration age(request.mount.server_clock.get_time_ns(now) -
+                     status->attributes.change_time_ns());
+  return std::chrono::abs(age) < kChangeTimePrecision ? status : std::nullopt;
+}
+
 Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
                                           pb::AttributeChanges changes) {
+  if (const auto status = find_unchanged_status(request, *node, changes)) co_return *status;
   const client::CallOptions options = request.get_call_options();
   // tar and cp set the times between their last write and close, so this saves them a round trip.
   const auto state = node->open_state.lock();
