@@ -4,6 +4,7 @@
 
 #include "base/snapshot_labels.h"
 #include "base/units.h"
+#include "cli/backlog_recall.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/release_diff.h"
@@ -102,6 +103,7 @@ class TakeSnapshot : public SnapshotCommand {
           entry.name());
     }
     request.set_requires_new_labels(name_.has_value());
+    CO_TRY(co_await recall_backlog(context, entry));
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
     const Result<> cloned = check_error(reply.results(0).error());
     uint64_t snapshot_id = reply.results(0).snapshot().id();
@@ -212,6 +214,7 @@ class DiffVolume : public SnapshotCommand {
     } else if (entry.release_incarnation() == entry.incarnation()) {
       request.set_base_label(fmt::format("{}{}", kReleaseLabelPrefix, entry.release()));
     }
+    CO_TRY(co_await recall_backlog(context, entry));
     CO_TRY_ASSIGN(auto reply, co_await tool.call<pb::DiffVolume>(entry.server(), request));
     if (request.base_label().empty() && entry.release() != 0) {
       CO_TRY_ASSIGN(reply, co_await maintenance::compare_with_former_release(tool, entry, reply));

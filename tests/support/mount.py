@@ -24,6 +24,8 @@ RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 # scripts/test_kernel.sh shortens the stress tests, because its CPUs are emulated.
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
+# For running the tests with further options on each mount, such as --write-behind.
+EXTRA_OPTIONS = tuple(os.environ.get("CELLFS_MOUNT_OPTIONS", "").split())
 LIBC = ctypes.CDLL(None, use_errno=True)
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 HAS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 6)
@@ -262,6 +264,7 @@ def start_mount(start_cell):
 
     def start(cell, volume=None, *options, token_file=None):
         options += ("--volume", volume) if volume else ()
+        options += tuple(option for option in EXTRA_OPTIONS if option not in options)
         mounts.append(Mount(cell, directory / str(len(mounts)), options, token_file))
         mounts[-1].start()
         return mounts[-1]

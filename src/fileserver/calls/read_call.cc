@@ -17,6 +17,13 @@ int64_t get_data_bytes(const pb::ReadFile::Request& request) {
 }
 int64_t get_data_bytes(const rpc::Message&) { return 0; }
 
+// A client confirms a volume's name also on its way to a snapshot or a release.
+bool depends_on_contents(const pb::GetVolumeInfo::Request& request) {
+  return request.expected_name().empty();
+}
+bool depends_on_contents(const pb::RenewHolds::Request&) { return false; }
+bool depends_on_contents(const rpc::Message&) { return true; }
+
 // Lives on the stack, and moves to the heap only when it has to wait.
 template <typename Method>
 class ReadCall {
@@ -48,7 +55,7 @@ class ReadCall {
     typename Method::Reply reply;
     Result<> result;
     // After the callback on the whole volume is registered, which a later grant breaks.
-    if (!std::same_as<Method, pb::RenewHolds> && has_volume_lease(*view)) [[unlikely]] {
+    if (has_volume_lease(*view) && depends_on_contents(request_)) [[unlikely]] {
       const uint64_t lease_change_count = state_->lease_waiters.get_change_count();
       result = recall_volume_lease(context);
       if (!result && result.error().code == ErrorCode::kBusy &&
