@@ -25,11 +25,10 @@ Result<std::vector<InodeId>> Transaction::list_locked_inodes() const {
   if (!get_metadata().has_used_records()) return inodes;
   if (changes_.get_read_mode() != ReadMode::kBlocking) return store::make_would_block_error();
   TRY_ASSIGN(const pb::VolumeRecords records,
-             Volume(changes_.get_state().shared_from_this()).list_records());
-  for (const pb::VolumeRecords::Record& record : records.records()) {
-    if (record.table() == std::to_underlying(RecordTable::kLocks))
-      inodes.push_back(InodeId{record.id()});
-  }
+             Volume(changes_.get_state().shared_from_this())
+                 .list_records(RecordTable::kLocks, 0, UINT64_MAX));
+  for (const pb::VolumeRecords::Record& record : records.records())
+    inodes.push_back(InodeId{record.id()});
   return inodes;
 }
 

@@ -36,6 +36,10 @@ def start_remote_mount(client_network, cell, start_mount):
     return start
 
 
+def list_names(cell, path):
+    return [row["name"] for row in cell.run_json("file", "ls", path)]
+
+
 def restart_server(cell, volume):
     cell.kill_node("file-1")
     cell.start_node("file-1")
@@ -77,8 +81,7 @@ def test_readers_wait_for_the_backlog_but_maintenance_does_not(client_network, c
             backed_up_volume.back_up()
             assert cell.run_json("check", "run", "--volume", volume)["damaged"] == []
             move_volume(cell, volume)
-            assert [row["name"] for row in cell.run_json("file", "ls", f"{volume}.backup:/{name}")
-                    ] == ["stored"]
+            assert list_names(cell, f"{volume}.backup:/{name}") == ["stored"]
             assert not listing.done()
         assert listing.result() == tree
 
@@ -128,7 +131,7 @@ def test_a_revocation_refuses_the_backlog(client_network, cell, start_remote_mou
         wait_until(lambda: cell.run("quota", volume, token_file=token_file, status=None
                                     ).returncode != 0)
     assert b"first version" in read_failed_writes(mount)[1]
-    assert [row["name"] for row in cell.run_json("file", "ls", f"{volume}:/{name}")] == ["stored"]
+    assert list_names(cell, f"{volume}:/{name}") == ["stored"]
 
 
 def test_an_expired_lease_is_fenced_by_a_change_but_not_by_a_read(client_network, cell,
@@ -158,7 +161,7 @@ def test_an_expired_lease_is_fenced_by_a_change_but_not_by_a_read(client_network
 
         with hold_backlog(mounts[0], start_outage, open_and_write) as (name, file):
             cell.write_file(f"{volumes[0]}:/other", b"other")
-            assert name not in [row["name"] for row in cell.run_json("file", "ls", f"{volumes[1]}:/")]
+            assert name not in list_names(cell, f"{volumes[1]}:/")
         sync_directory(mounts[1].path)
         assert cell.read_file(f"{volumes[1]}:/{name}") == b"late"
         assert not list_failed_writes(mounts[1])

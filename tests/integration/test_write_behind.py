@@ -1,5 +1,6 @@
 """mount --write-behind without faults."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -35,7 +36,8 @@ def mount_behind(project, start_mount):
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize("user", ["ada", "admin"])
-def test_results_match_a_local_file_system(project, start_mount, mount_behind, tmp_path, user, seed):
+def test_results_match_a_local_file_system(project, start_mount, mount_behind, tmp_path, user,
+                                           seed):
     root, observer = mount_behind(user), project.mount(start_mount, user)
     expected, actual = Operations(seed, [tmp_path]), Operations(seed, [root])
     try:
@@ -171,3 +173,20 @@ def test_a_release_and_a_snapshot_have_every_change_that_has_returned(project, m
             project.run("volume", verb, project.name, user="admin")
             assert project.cell.read_file(f"{project.name}{suffix}:/file") == (
                 root / "file").read_bytes()
+
+
+def test_a_removed_file_that_is_open_does_not_make_the_server_refuse_the_backlog(
+        cell, project_tokens, mount_behind):
+    """The server learns only later that the file still counts against the quota."""
+    root = mount_behind(volume=Project(cell, project_tokens, "--quota", "48M").name)
+    with open(root / "removed", "wb", buffering=0) as removed_file:
+        removed_file.write(bytes(44 * MIB))
+        (root / "removed").unlink()
+        os.fsync(removed_file)
+        with open(root / "file", "wb", buffering=0) as file:
+            with contextlib.suppress(OSError):
+                file.write(bytes(40 * MIB))
+            with expect_errno(errno.EDQUOT):
+                while True:
+                    file.write(bytes(4096))
+            os.fsync(file)

@@ -19,7 +19,8 @@ int64_t get_data_bytes(const rpc::Message&) { return 0; }
 
 // A client confirms a volume's name also on its way to a snapshot or a release.
 bool depends_on_contents(const pb::GetVolumeInfo::Request& request) {
-  return request.expected_name().empty();
+  return request.expected_name().empty() &&
+         request.header().view().kind() == pb::VIEW_KIND_READ_WRITE;
 }
 bool depends_on_contents(const pb::RenewHolds::Request&) { return false; }
 bool depends_on_contents(const rpc::Message&) { return true; }

@@ -19,9 +19,7 @@ constexpr auth::Rights kLeaseRights = auth::kReadRight | auth::kLookupRight | au
                                       auth::kDeleteRight | auth::kWriteRight;
 // A holder checks the quota, but cannot know when other volumes fill the partition.
 constexpr uint64_t kMinAvailableBytes = 4 * kMaxBacklogBytes;
-// A holder's estimate of its usage can be too low, and no program could be told of a refusal.
-constexpr volume::QuotaCredit kOverdraft{16 * kMiB, kMaxBacklogChangeCount};
-constexpr volume::QuotaCredit kUnlimitedCredit{uint64_t{1} << 62, uint64_t{1} << 62};
+constexpr uint64_t kMaxCredit = uint64_t{1} << 60;  // Sums of a few do not overflow.
 // Each write that a client has merged into another has taken a version.
 constexpr uint64_t kMaxVersionStep = 2 * kMaxBatchDataBytes;
 constexpr Duration kMaxClockSkew = 1min;
@@ -108,17 +106,21 @@ size_t count_data_bytes(const pb::ApplyChanges::Request& request) {
   return byte_count;
 }
 
-// The changes that the holder had accepted when the quota was lowered stay valid.
+// No program could be told of a refusal. Since the holder's check, removed files of up to the
+// quota's size may have turned out to be open, or the quota may have been lowered.
 void add_quota_credit(MutationContext& context, pb::VolumeLeaseTerms& terms, uint64_t change_count,
                       uint64_t byte_count) {
-  context.transaction.add_quota_credit(kOverdraft);
+  const pb::VolumeSettings& settings = context.transaction.get_metadata().settings();
+  context.transaction.add_quota_credit(
+      {std::min(settings.quota_bytes(), kMaxCredit) + kMaxBacklogBytes,
+       std::min(get_file_quota(settings), kMaxCredit) + kMaxBacklogChangeCount});
   if (has_same_settings(context, terms)) return;
   terms.set_late_change_count(terms.late_change_count() + change_count);
   terms.set_late_byte_count(terms.late_byte_count() + byte_count);
   // The holder learns of the change from the reply, and until then can fill its backlog.
   if (terms.late_change_count() <= 2 * kMaxBacklogChangeCount &&
       terms.late_byte_count() <= 2 * kMaxBacklogBytes) {
-    context.transaction.add_quota_credit(kUnlimitedCredit);
+    context.transaction.add_quota_credit({kMaxCredit, kMaxCredit});
   }
 }
 
