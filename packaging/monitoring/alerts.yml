@@ -148,6 +148,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The backup repository of {{ $labels.node }} has problems"
+      - alert: CellfsOffsiteCopyFailing
+        expr: cellfs_offsite_copy_failing > 0
+        for: 6h
+        labels: {severity: critical}
+        annotations:
+          summary: "The off-site copy of {{ $labels.node }} fails, or is over 48 hours old"
+      - alert: CellfsUserSyncFailing
+        expr: cellfs_user_sync_failing > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The user sync on {{ $labels.node }} fails, so people who have left may keep access"
       - alert: CellfsNodeProblem
         expr: cellfs_node_problems > 0
         for: 15m

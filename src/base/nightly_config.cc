@@ -7,6 +7,36 @@
 #include "base/checksum.h"
 
 namespace cellfs {
+namespace {
+
+std::optional<OffsiteConfig> read_offsite_config(const ConfigTable& table) {
+  const Path directory = table.get_file_path().parent_path();
+  OffsiteConfig config{.remote = table.get_string("offsite_remote", ""),
+                       .key_file = table.get_path("offsite_key_file", directory / "offsite.key"),
+                       .rclone_config_file =
+                           table.get_path("offsite_rclone_config_file", directory / "rclone.conf")};
+  config.full_copy_period = table.get_duration("offsite_full_copy_period", config.full_copy_period);
+  if (config.full_copy_period < 24h)
+    table.reject_value("offsite_full_copy_period", "expected at least \"1d\"");
+  if (!table.has_key("offsite_remote")) return std::nullopt;
+  if (const Result<> valid = check_offsite_remote(config.remote); !valid)
+    table.reject_value("offsite_remote", valid.error().message);
+  return config;
+}
+
+}  // namespace
+
+Result<> check_offsite_remote(const std::string& remote) {
+  const size_t separator = remote.find_first_of(":/");
+  if (separator != std::string::npos && remote[separator] == ':' &&
+      remote.compare(separator, 3, "://") != 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{}' is not an rclone remote: expected NAME:PATH, with a NAME from its "
+                    "configuration",
+                    remote);
+}
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
   const ConfigTable table = root.get_table("nightly");
@@ -29,6 +59,7 @@ Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
   const char* end = strptime(time_text.c_str(), "%H:%M", &time);
   if (end == nullptr || *end != '\0') table.reject_value("time", "expected \"HH:MM\"");
   config.time_of_day = time.tm_hour * 1h + time.tm_min * 1min;
+  config.offsite = read_offsite_config(table);
   TRY(table.check_keys());
   return config;
 }

@@ -44,10 +44,12 @@ struct NightlyConfig {
 // Files in the repository that describe the last run.
 inline constexpr char kNightlyReportFile[] = "report.json";
 inline constexpr char kLastNightFile[] = "last-night";
-// The time, in seconds, of the repository's state that the last complete off-site copy has.
+// The end_time_s of the last report that a complete off-site copy has.
 inline constexpr char kOffsiteTimeFile[] = "offsite-time";
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root);
+// rclone would take anything else for a local directory.
+Result<> check_offsite_remote(const std::string& remote);
 
 int64_t get_current_day();  // Since the epoch, in UTC.
 

@@ -1,5 +1,6 @@
 #include "base/server_config.h"
 
+#include "base/ldap_config.h"
 #include "base/limits.h"
 #include "base/nightly_config.h"
 #include "base/thread_pool.h"
@@ -76,6 +77,7 @@ Result<> check_node_sections(const ConfigTable& parent) {
   if (is_file_server) TRY(read_file_server_config(parent));
   if (is_location_server) TRY(read_location_server_config(parent));
   if (is_backup_host) TRY(read_nightly_config(parent));
+  if (parent.has_key("ldap")) TRY(read_ldap_config(parent));
   TRY(read_supervisor_config(parent));
   return {};
 }

@@ -10,7 +10,7 @@
 namespace cellfs::cli {
 
 struct Account {
-  size_t row_number = 0;  // As a spreadsheet counts rows.
+  size_t row_number = 0;  // As a spreadsheet counts rows. 0: not from a file.
   std::string user;
   int32_t id = 0;  // 0: the next free one.
   std::optional<uint64_t> quota_bytes;

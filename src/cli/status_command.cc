@@ -87,6 +87,14 @@ Json describe_nightly_run(const std::string& name, const pb::NightlyStatus& nigh
           {"bytes_written", report.bytes_written()}};
 }
 
+Json describe_command(const std::string& name, const pb::ScheduledCommandStatus& command) {
+  const Duration time = command.success_time_s() * 1s;
+  return {{"node", name},
+          {"is_running", command.is_running()},
+          {"time", time != 0s ? Json(format_wall_time(time.count())) : Json()},
+          {"age_s", time != 0s ? Json((Duration(get_wall_time_ns()) - time) / 1s) : Json()}};
+}
+
 // Names the first few jobs that have transferred nothing for kMaxJobIdleTime.
 void add_stalled_jobs(const pb::ListJobs::Reply& jobs, const auto& add_problem) {
   size_t count = 0;
@@ -168,6 +176,8 @@ Json describe_cell(const std::string& cell_name, const CellSurvey& survey) {
                {"jobs", describe_jobs(survey)},
                {"nodes", Json::array()},
                {"nightly", Json::array()},
+               {"offsite_copies", Json::array()},
+               {"user_syncs", Json::array()},
                {"problems", problems},
                {"warnings", list_zone_warnings(survey.zones)}};
   for (const auto& [name, node] : survey.nodes) {
@@ -175,6 +185,10 @@ Json describe_cell(const std::string& cell_name, const CellSurvey& survey) {
     if (node.supervisor.has_nightly()) {
       cell["nightly"].push_back(describe_nightly_run(name, node.supervisor.nightly()));
     }
+    if (node.supervisor.has_offsite_copy())
+      cell["offsite_copies"].push_back(describe_command(name, node.supervisor.offsite_copy()));
+    if (node.supervisor.has_user_sync())
+      cell["user_syncs"].push_back(describe_command(name, node.supervisor.user_sync()));
   }
   return cell;
 }
@@ -184,6 +198,19 @@ std::string format_counts(const Json& counts) {
   std::vector<std::string> parts;
   for (const auto& [name, count] : counts.items()) parts.push_back(count.dump() + " " + name);
   return parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+// "backup-1: 2027-01-10 03:20:00 (7 h 5 min ago)"
+std::string format_command(const Json& command) {
+  std::string text = command["node"].get<std::string>() + ": ";
+  if (command["time"].is_null()) {
+    text += "none yet";
+  } else {
+    const int64_t age_s = command["age_s"];
+    text += fmt::format("{} ({} h {} min ago)", command["time"].get<std::string>(), age_s / 3600,
+                        age_s / 60 % 60);
+  }
+  return command["is_running"] ? text + ", running" : text;
 }
 
 void print_summary(const Json& cell) {
@@ -202,6 +229,9 @@ void print_summary(const Json& cell) {
       {"Volumes:", format_counts(cell["volumes"]) + " (on the servers that answer)"},
       {"Jobs:", job_text}};
   if (cell["nightly"].empty()) rows.push_back({"Backup:", "no backup host in [[servers]] answers"});
+  for (const Json& copy : cell["offsite_copies"])
+    rows.push_back({"Off-site:", format_command(copy)});
+  for (const Json& sync : cell["user_syncs"]) rows.push_back({"User sync:", format_command(sync)});
   print_table({}, rows);
 }
 

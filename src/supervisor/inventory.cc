@@ -49,7 +49,7 @@ InventoryNode read_node(const ConfigTable& table) {
                      .zone = table.get_string("zone", "")};
   node.listen_host = read_host(table, "listen_host", node.host.contains(':') ? "::" : "0.0.0.0");
   node.runtime_directory = table.get_string("runtime_directory", "/run/cellfs/" + node.name);
-  for (const char* section : {"file_server", "location_server", "nightly", "supervisor"}) {
+  for (const char* section : {"file_server", "location_server", "nightly", "ldap", "supervisor"}) {
     if (table.has_key(section)) node.sections[section] = table.get_table(section).format_toml();
   }
 

@@ -15,6 +15,8 @@ namespace {
 // volumes that are done.
 constexpr int kMaxAttemptCount = 13;
 constexpr int kMaxListedVolumeCount = 5;
+constexpr Duration kMaxOffsiteRetryDelay = 15min;
+constexpr Duration kMaxOffsiteAge = 48h;
 constexpr char kHeartbeatFile[] = "nightly-heartbeat";
 
 void read_shards(const nlohmann::json& json, pb::NightlyReport& report) {
@@ -81,7 +83,7 @@ bool is_ready(const auto& future) {
 }  // namespace
 
 NightlyRunner::NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly,
-                             Path log_path)
+                             Path log_path, const Path& offsite_log_path)
     : nightly_(std::move(nightly)),
       heartbeat_path_(config.node.runtime_directory / kHeartbeatFile),
       process_options_{.arguments = {get_program_path("cellfs"), "nightly", "run", "--config",
@@ -93,24 +95,45 @@ NightlyRunner::NightlyRunner(EventLoop& loop, const Config& config, NightlyConfi
       stored_last_night_(access_repository(
           [path = nightly_.repository / kLastNightFile] { return read_file(path).value_or(""); })),
       timer_(loop) {
+  if (nightly_.offsite) {
+    // It has no timeout, because a full copy can take weeks. rclone ends a stalled transfer.
+    offsite_copy_.emplace(
+        std::vector<std::string>{"offsite", "copy", "--config", config.root.get_file_path()},
+        offsite_log_path, kMaxOffsiteRetryDelay, Duration::max());
+  }
   timer_.start_at(Clock::now(), [this] { advance_state(); });
 }
 
-// An operator's own `cellfs nightly run` also replaces the report.
+// An operator's own `cellfs nightly run` and `cellfs offsite copy` also replace these files.
 void NightlyRunner::update_report() {
   if (is_ready(next_report_)) stored_report_ = next_report_.get();
   if (next_report_.valid()) return;
   next_report_ =
-      access_repository([path = nightly_.repository / kNightlyReportFile, known = stored_report_] {
+      access_repository([directory = nightly_.repository, stored = stored_report_]() mutable {
         std::error_code error;
+        const Path path = directory / kNightlyReportFile;
         const auto write_time = std::filesystem::last_write_time(path, error);
-        return write_time == known.write_time ? known : StoredReport{write_time, read_report(path)};
+        if (write_time != stored.write_time) stored = {write_time, read_report(path)};
+        stored.offsite_time_s =
+            std::strtoll(read_file(directory / kOffsiteTimeFile).value_or("").c_str(), nullptr, 10);
+        return stored;
       });
   if (is_ready(next_report_)) stored_report_ = next_report_.get();
 }
 
-pb::NightlyStatus NightlyRunner::get_status() {
+void NightlyRunner::add_status(pb::SupervisorStatus& status) {
   update_report();
+  *status.mutable_nightly() = get_nightly_status();
+  if (!offsite_copy_) return;
+  pb::ScheduledCommandStatus& offsite = *status.mutable_offsite_copy() =
+      offsite_copy_->get_status();
+  offsite.set_success_time_s(stored_report_.offsite_time_s);
+  offsite.set_is_overdue(stored_report_.report &&
+                         Duration(get_wall_time_ns()) - offsite.success_time_s() * 1s >
+                             kMaxOffsiteAge);
+}
+
+pb::NightlyStatus NightlyRunner::get_nightly_status() const {
   pb::NightlyStatus status;
   if (stored_report_.report) *status.mutable_report() = *stored_report_.report;
   status.set_is_running(process_.has_value());
@@ -139,7 +162,17 @@ void NightlyRunner::advance_state() {
     log_error("nightly run: {}", result.error().message);
     next_attempt_time_ = Clock::now() + 1min;
   }
+  if (offsite_copy_) advance_offsite_copy();
   timer_.start_at(Clock::now() + 500ms, [this] { advance_state(); });
+}
+
+void NightlyRunner::advance_offsite_copy() {
+  update_report();
+  const auto& [write_time, report, offsite_time_s] = stored_report_;
+  const bool is_current = !report || report->end_time_s() == offsite_time_s;
+  if (is_current) offsite_copy_->forget_failure();
+  // During a nightly run, the repository may have only a part of the night.
+  offsite_copy_->advance_state(!is_current && !process_ && !next_report_.valid());
 }
 
 void NightlyRunner::check_heartbeat() {

@@ -7,25 +7,30 @@
 #include "base/process.h"
 #include "proto/supervisor.pb.h"
 #include "runtime/event_loop.h"
+#include "supervisor/scheduled_command.h"
 
 namespace cellfs::supervisor {
 
 // Starts `cellfs nightly run` once for each night, also for one that passed during downtime, and
-// again if the run crashed, hung or left volumes out. Used only on its loop's thread, which never
-// accesses the repository, because its file system can hang.
+// again if the run crashed, hung or left volumes out. `cellfs offsite copy` follows each run. Used
+// only on its loop's thread, which never accesses the repository, because its file system can hang.
 class NightlyRunner {
  public:
-  NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly, Path log_path);
+  NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly, Path log_path,
+                const Path& offsite_log_path);
 
-  pb::NightlyStatus get_status();
+  void add_status(pb::SupervisorStatus& status);
 
  private:
   struct StoredReport {
     std::filesystem::file_time_type write_time;
     std::optional<pb::NightlyReport> report;
+    int64_t offsite_time_s = 0;
   };
 
+  pb::NightlyStatus get_nightly_status() const;
   void advance_state();
+  void advance_offsite_copy();
   void check_heartbeat();
   Result<> start_run(const std::string& night);
   void handle_exit(int exit_status);
@@ -45,6 +50,7 @@ class NightlyRunner {
   std::future<StoredReport> next_report_;
   TimePoint next_attempt_time_;
   std::optional<Process> process_;
+  std::optional<ScheduledCommand> offsite_copy_;
   Timer timer_;
 };
 

@@ -102,6 +102,25 @@ void add_nightly_problems(pb::ServerStatus& node, const pb::NightlyStatus& night
   }
 }
 
+void add_command_status(pb::ServerStatus& node, const pb::ScheduledCommandStatus& command,
+                        const std::string& metric_prefix, std::string_view description) {
+  add_metric(node, metric_prefix + "_timestamp_seconds", command.success_time_s());
+  add_metric(node, metric_prefix + "_failing",
+             !command.error().empty() || command.is_overdue() ? 1 : 0);
+  if (!command.error().empty()) {
+    add_problem(node, fmt::format("the last {} failed: {}", description, command.error()),
+                "fix the cause, and it is repeated; see " + command.log_path());
+  } else if (command.is_overdue()) {
+    add_problem(
+        node,
+        command.success_time_s() == 0
+            ? fmt::format("no {} has finished", description)
+            : fmt::format("the last {} is from {}", description,
+                          format_wall_time(Duration(command.success_time_s() * 1s).count())),
+        (command.is_running() ? "wait for the running one, or see " : "see ") + command.log_path());
+  }
+}
+
 }  // namespace
 
 std::string get_state_label(pb::ProcessState state) {
@@ -118,6 +137,10 @@ void add_supervisor_status(pb::ServerStatus& node, const pb::SupervisorStatus& s
     add_nightly_metrics(node, supervisor.nightly());
     add_nightly_problems(node, supervisor.nightly());
   }
+  if (supervisor.has_offsite_copy())
+    add_command_status(node, supervisor.offsite_copy(), "cellfs_offsite_copy", "off-site copy");
+  if (supervisor.has_user_sync())
+    add_command_status(node, supervisor.user_sync(), "cellfs_user_sync", "user sync");
   if (supervisor.is_token_refused()) {
     add_problem(node, "the cell refuses the node's token, so revocations do not reach it",
                 "run `cellfs server invite` and `cellfs server enrol` for it");

@@ -12,6 +12,7 @@
 #include "supervisor/nightly_runner.h"
 #include "supervisor/node_status.h"
 #include "supervisor/supervised_server.h"
+#include "supervisor/sync_runner.h"
 
 namespace cellfs::supervisor {
 namespace {
@@ -43,7 +44,13 @@ class Supervisor {
     if (config.root.has_key("nightly")) {
       TRY_ASSIGN(NightlyConfig nightly, read_nightly_config(config.root));
       log_path_ = settings.log_directory / (config.node.name + "-nightly.log");
-      nightly_.emplace(loop_, config, std::move(nightly), log_path_);
+      nightly_.emplace(loop_, config, std::move(nightly), log_path_,
+                       settings.log_directory / (config.node.name + "-offsite.log"));
+    }
+    if (config.root.has_key("ldap")) {
+      TRY_ASSIGN(const LdapConfig ldap, read_ldap_config(config.root));
+      user_sync_.emplace(loop_, config.root.get_file_path(), ldap,
+                         settings.log_directory / (config.node.name + "-sync.log"));
     }
     if (is_file_server || config.root.has_key("location_server")) {
       TRY_ASSIGN(auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
@@ -99,7 +106,8 @@ class Supervisor {
     pb::SupervisorStatus status;
     status.set_state(pb::PROCESS_STATE_NONE);
     if (server_) status = server_->get_status();
-    if (nightly_) *status.mutable_nightly() = nightly_->get_status();
+    if (nightly_) nightly_->add_status(status);
+    if (user_sync_) *status.mutable_user_sync() = user_sync_->get_status();
     status.set_is_token_refused(directory_->is_token_refused());
     return status;
   }
@@ -142,6 +150,7 @@ class Supervisor {
   Path audit_path_;
   std::optional<SupervisedServer> server_;
   std::optional<NightlyRunner> nightly_;
+  std::optional<SyncRunner> user_sync_;
   std::unique_ptr<client::DirectoryFollower> directory_;
   std::optional<rpc::Server> channel_;
   std::unique_ptr<HttpServer> http_server_;

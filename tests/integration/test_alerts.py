@@ -48,6 +48,8 @@ CASES = {
                                             ("b", 0, "0", "5"), ("b", 1, "5", "0")]],
     "UnrepairedDamage": [("cellfs_nightly_damaged_volumes", "1", "0")],
     "RepositoryDamaged": [("cellfs_nightly_repository_problems", "1", "0")],
+    "OffsiteCopyFailing": [("cellfs_offsite_copy_failing", "1", "0")],
+    "UserSyncFailing": [("cellfs_user_sync_failing", "1", "0")],
     "NodeProblem": [("cellfs_node_problems", "1", "0")],
 }
 MINUTE_COUNT = 33 * 60

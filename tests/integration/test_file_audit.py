@@ -158,3 +158,19 @@ def test_records_survive_a_crash_a_move_and_a_failover(start_cell, tmp_path):
     cell.kill_node("file-3")
     wait_until(lambda: show_volume(cell, volume)["server"] == "file-0", description="the failover")
     check_records()
+
+
+def test_changes_in_a_batch_are_recorded(cell, tokens, volume, start_mount):
+    for name in "one", "two":
+        cell.write_file(f"{volume}:/{name}", b"")
+    mount = start_mount(cell, volume, "--write-behind", token_file=tokens["ben"])
+    (mount.path / "a").mkdir()
+    for index in range(50):  # The mount acquires the volume's lease.
+        (mount.path / f"a/{index}").touch()
+    (mount.path / "one").rename(mount.path / "a/one")
+    (mount.path / "a/one").unlink()
+    (mount.path / "a").rename(mount.path / "b")
+    (mount.path / "two").unlink()
+    assert [entry["name"] for entry in cell.run_json("file", "ls", f"{volume}:/")] == ["b"]
+    assert [change[1:3] for change in list_changes(cell, volume, "--user", "ben")] == [
+        ("rename", "/one"), ("remove", "/a/one"), ("rename", "/a"), ("remove", "/two")]

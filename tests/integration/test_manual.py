@@ -216,6 +216,7 @@ EXAMPLE_SETUPS = {
     "user/file-commands.md": """mkdir thesis data
         cellfs file mkdir --parents user.ana:/work/thesis; cellfs volume snapshot user.ana""",
     "user/mount.md": "cellfs volume create user.ada",
+    "operator/audit.md": "",
     "operator/operations.md": "mkdir -p /srv/cellfs/b",
     "operator/overload.md": "",
     "operator/standby.md": "",

@@ -1,0 +1,26 @@
+// Turns an off-site copy into a repository. Everything here blocks, and needs no cell.
+#pragma once
+
+#include "maintenance/offsite/remote.h"
+
+namespace cellfs::maintenance {
+
+struct OffsiteCopy {
+  std::string name;  // HOST/SERIES/ATTEMPT
+  std::string host;
+  int64_t time_ns = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t series_bytes = 0;  // Up to this copy.
+};
+
+// The complete ones, by host and then oldest first.
+Result<std::vector<OffsiteCopy>> list_offsite_copies(const OffsiteRemote& remote);
+
+// `repository` must be empty or missing, or hold an interrupted fetch, which this continues. It
+// becomes a repository only at the end. With `accepts_loss`, packs that cannot be downloaded are
+// left out, and their paths are returned.
+Result<std::vector<std::string>> fetch_offsite_copy(const OffsiteRemote& remote,
+                                                    const OffsiteCopy& copy, const Path& repository,
+                                                    bool accepts_loss);
+
+}  // namespace cellfs::maintenance
