@@ -85,14 +85,17 @@ def shorten_workload(workload: Workload, max_duration_s: int) -> None:
         event["at_s"] *= factor
 
 
-def run_row(row: str, mount_count: int, max_duration_s: int | None) -> dict[str, Any]:
+def run_row(row: str, mount_count: int, max_duration_s: int | None,
+            server_settings: list[str]) -> dict[str, Any]:
     name, testbed, *variant = row.split(":")
     workload = load_workload_or_scenario(name)
     if max_duration_s:
         shorten_workload(workload, max_duration_s)
     if variant:
         remove_heavy_users(workload)
-    return run_workload(workload, *TESTBED_OPTIONS[testbed], "--mounts", mount_count).values
+    options = [f"--server-setting={setting}" for setting in server_settings]
+    return run_workload(workload, *TESTBED_OPTIONS[testbed], "--mounts", mount_count,
+                        *options).values
 
 
 def parse_row(row: str) -> str:
@@ -111,6 +114,8 @@ def main() -> int:
     parser.add_argument("--mounts", type=int, default=4, help="real mounts in each run")
     parser.add_argument("--max-duration", type=int, metavar="SECONDS",
                         help="compresses the schedule of longer workloads")
+    parser.add_argument("--server-setting", action="append", default=[], metavar="LINE",
+                        help="a TOML line for the [file_server] section")
     parser.add_argument("--output-directory", type=Path, help="keeps each run's result")
     parser.add_argument("--results", nargs="+", type=Path, default=[], metavar="FILE",
                         help="prints these results instead of running anything")
@@ -119,7 +124,8 @@ def main() -> int:
     saved_results = {path.stem: json.loads(path.read_text()) for path in options.results}
     problems = []
     for row in saved_results or options.rows:
-        result = saved_results.get(row) or run_row(row, options.mounts, options.max_duration)
+        result = saved_results.get(row) or run_row(row, options.mounts, options.max_duration,
+                                                   options.server_setting)
         if options.output_directory:
             options.output_directory.mkdir(parents=True, exist_ok=True)
             (options.output_directory / f"{row}.json").write_text(json.dumps(result))

@@ -147,6 +147,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Restores and releases](restores-and-releases.md)
 - [Restores and later revocations](kept-revocations.md)
 - [The independent test of recovery](independent-test-of-recovery.md)
+- [Hourly snapshots, and restores by users](hourly-snapshots.md)
 - [The backup repository](backup-repository.md)
 - [Full and locked repositories](full-and-locked-repositories.md)
 - [Recovery commands check their precondition where they commit](conditional-recovery.md)
@@ -159,6 +160,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The login hook runs from a PAM module](login-module.md)
 - [Homes in the cell](homes.md)
 - [Sharing one directory and nothing else](traverse-right.md)
+- [A share is one entry that applies to a tree](shares.md)
 - [What an owner can do in a volume](owner-control.md)
 - [Input that could be misread](ambiguous-input.md)
 - [Importing OpenAFS dumps](openafs-import.md)

@@ -5,9 +5,10 @@
 namespace cellfs::auth {
 namespace {
 
-constexpr std::string_view kLetters = "rlidwkat";
-constexpr Rights kRightsByLetter[] = {kReadRight,  kLookupRight, kInsertRight,     kDeleteRight,
-                                      kWriteRight, kLockRight,   kAdministerRight, kTraverseRight};
+constexpr std::string_view kLetters = "rlidwkats";
+constexpr Rights kRightsByLetter[] = {kReadRight,       kLookupRight,   kInsertRight,
+                                      kDeleteRight,     kWriteRight,    kLockRight,
+                                      kAdministerRight, kTraverseRight, kShareRight};
 
 }  // namespace
 

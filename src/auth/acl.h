@@ -23,6 +23,8 @@ inline constexpr Rights kAllRights = 127;
 // effective rights include at most one of the two.
 inline constexpr Rights kTraverseRight = 128;
 inline constexpr Rights kLookupOrTraverse = kLookupRight | kTraverseRight;
+// Not in AFS, and never among a caller's rights. It makes an entry a share: see auth/shares.h.
+inline constexpr Rights kShareRight = 256;
 
 inline Rights drop_implied_rights(Rights rights) {
   return (rights & kLookupRight) != 0 ? rights & ~kTraverseRight : rights;
@@ -42,7 +44,7 @@ inline bool is_private_directory(const pb::Attributes& directory) {
   return directory.type() == pb::FILE_TYPE_DIRECTORY && (directory.mode() & 0077) == 0;
 }
 
-// Accepts letters of "rlidwkat", or read, write, all or none.
+// Accepts letters of "rlidwkats", or read, write, all or none.
 Result<Rights> parse_rights(std::string_view text);
 std::string format_rights(Rights rights);
 

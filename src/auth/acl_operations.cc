@@ -87,11 +87,9 @@ pb::Acl merge_acl(const pb::Acl& base, const pb::Acl& changes) {
 pb::Acl inherit_acl(const pb::Acl& parent) {
   pb::Acl acl;
   for (const pb::AclEntry& entry : parent.entries()) {
-    if (entry.is_negative()) {
-      *acl.add_entries() = entry;
-    } else if (entry.rights() != kTraverseRight) {
-      (*acl.add_entries() = entry).set_rights(entry.rights() & ~kTraverseRight);
-    }
+    if (!entry.is_negative() && (entry.rights() & kShareRight) != 0) continue;
+    const Rights rights = entry.rights() & ~(entry.is_negative() ? kShareRight : kTraverseRight);
+    if (rights != 0) (*acl.add_entries() = entry).set_rights(rights);
   }
   return acl;
 }

@@ -8,7 +8,7 @@
 
 namespace cellfs::auth {
 
-inline constexpr Rights kEveryRight = kAllRights | kTraverseRight;
+inline constexpr Rights kEveryRight = kAllRights | kTraverseRight | kShareRight;
 inline constexpr Rights kReadingRights = kReadRight | kLookupOrTraverse;
 
 // The rights that the positive entries give to every member of `principal`.

@@ -6,6 +6,7 @@ namespace cellfs {
 namespace {
 
 constexpr size_t kMaxEntryNameBytes = 128;
+constexpr size_t kMaxSnapshotNameBytes = 64;
 
 Result<> validate_name(std::string_view kind, std::string_view name,
                        std::string_view extra_characters) {
@@ -42,6 +43,21 @@ Result<> validate_user_name(std::string_view name) { return validate_name("user"
 Result<> validate_group_name(std::string_view name) { return validate_name("group", name, "@/:"); }
 
 Result<> validate_job_name(std::string_view name) { return validate_name("job token", name, ""); }
+
+Result<> validate_snapshot_name(std::string_view name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("._-").contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxSnapshotNameBytes && name[0] != '.' &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "snapshot name '{:.100}' must have 1 to {} letters, digits, '.', '_' or '-', and "
+      "not start with '.'",
+      name, kMaxSnapshotNameBytes);
+}
 
 std::string make_recovered_name(int64_t id) { return fmt::format("recovered.{}", id); }
 

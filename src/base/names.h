@@ -10,6 +10,8 @@ Result<> validate_volume_name(std::string_view name);
 Result<> validate_user_name(std::string_view name);
 Result<> validate_group_name(std::string_view name);
 Result<> validate_job_name(std::string_view name);
+// Up to 64 letters, digits and "._-", not starting with '.'.
+Result<> validate_snapshot_name(std::string_view name);
 
 // For a volume, user or group whose name is taken when a lost database is recovered.
 std::string make_recovered_name(int64_t id);

@@ -15,6 +15,10 @@ Result<FileServerConfig> read_file_server_config(const ConfigTable& parent) {
   config.thread_count = table.get_integer("thread_count", 1, 1024, get_cpu_count());
   config.cache_bytes = table.get_size("cache_size", 4 * kGiB);
   config.allows_damage_injection = table.get_bool("allow_damage_injection", false);
+  config.hourly_snapshot_interval = table.get_duration("hourly_snapshot_interval", 1h);
+  if (config.hourly_snapshot_interval < 1s || config.hourly_snapshot_interval > 24h)
+    table.reject_value("hourly_snapshot_interval", "expected 1s to 24h");
+  config.hourly_snapshot_count = table.get_integer("hourly_snapshot_count", 0, 256, 24);
   TRY(table.check_keys());  // Reports a misspelled data_directories as such.
   if (config.data_directories.empty() || config.data_directories.size() > kMaxPartitionCount) {
     table.reject_value("data_directories",

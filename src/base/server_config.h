@@ -16,6 +16,8 @@ struct FileServerConfig {
   size_t thread_count = 1;
   uint64_t cache_bytes = 0;  // Of all partitions together.
   bool allows_damage_injection = false;
+  Duration hourly_snapshot_interval{};
+  int64_t hourly_snapshot_count = 0;  // The intervals for which one is kept. 0: none is taken.
 };
 
 // [location_server]

@@ -7,6 +7,30 @@
 #include "tree_copy/transfer.h"
 
 namespace cellfs::cli {
+namespace {
+
+constexpr Duration kReleaseCheckTimeout = 2s;
+
+bool may_deny_reading(const auth::AclEntry& change) {
+  const auth::Rights rights = auth::get_affected_rights(change) & auth::kReadingRights;
+  return rights != (change.is_negative ? 0 : auth::kReadingRights);
+}
+
+// kConflict if `change` would take a right to read from `directory` in the release.
+Task<Result<>> compare_with_release(FileContext& context, const Directory& directory,
+                                    const std::function<pb::Acl(const pb::Acl&)>& change) {
+  pb::GetAcl::Request request;
+  request.set_directory(std::to_underlying(directory.address.inode));
+  const auto reply = co_await context.client.read<pb::GetAcl>(
+      {directory.address.view.volume, pb::VIEW_KIND_RELEASE}, request,
+      {.deadline = Clock::now() + kReleaseCheckTimeout});
+  if (!reply && reply.error().code == ErrorCode::kStale) co_return {};
+  CO_TRY(reply);
+  if (auth::is_acl_subset(reply->acl(), change(reply->acl()), auth::kReadingRights)) co_return {};
+  co_return make_error(ErrorCode::kConflict, "{}", directory.path.native());
+}
+
+}  // namespace
 
 Task<Result<pb::Acl>> read_acl(FileContext& context, const Directory& directory) {
   pb::GetAcl::Request request;
@@ -66,6 +90,26 @@ Task<Result<>> AclTree::change_acls(const pb::Acl& changes, bool replaces_all) {
   }
 }
 
+Task<> AclTree::warn_of_release(pb::Acl changes, bool replaces_all) const {
+  const client::VolumeLocation location =
+      *context_.client.get_locations().find_location(top_.address.view.volume);
+  if (location.release == 0 ||
+      (!replaces_all && std::ranges::none_of(auth::get_acl_entries(changes), may_deny_reading))) {
+    co_return;
+  }
+  const std::function change = [&](const pb::Acl& acl) {
+    return auth::merge_acl(replaces_all ? pb::Acl() : acl, changes);
+  };
+  const Result<> result = co_await client::run_until_error(
+      changed_.size(), client::kConcurrentSmallFiles,
+      [&](size_t index) { return compare_with_release(context_, changed_[index], change); });
+  if (result) co_return;
+  const bool is_certain = result.error().code == ErrorCode::kConflict;
+  fmt::print(stderr, "{}.readonly {} the former access until `cellfs volume release {}` ({})\n",
+             location.name, is_certain ? "still gives" : "may still give", location.name,
+             escape_text(result.error().message));
+}
+
 Result<> AclTree::report_denials() const {
   if (denials_.empty()) return {};
   for (const auto& [path, error] : denials_) fmt::print(stderr, "{}\n", escape_text(error.message));
@@ -115,11 +159,11 @@ Task<Result<>> AclTree::change_acl(const Directory& directory, const pb::Acl& ch
                                    bool replaces_all) {
   // One that has inherited the change needs no further pass, so a running build cannot prolong
   // this.
-  if (!is_first_pass_) {
+  if (!is_first_pass_ || (skips_unchanged_acls_ && directory.depth > 0)) {
     auto acl = co_await read_acl(context_, directory);
     if (!acl) co_return record_failure(directory, std::move(acl).error());
     const pb::Acl changed_acl = auth::merge_acl(replaces_all ? pb::Acl() : *acl, changes);
-    if (auth::get_acl_entries(auth::inherit_acl(changed_acl)) ==
+    if (auth::get_acl_entries(is_first_pass_ ? changed_acl : auth::inherit_acl(changed_acl)) ==
         auth::get_acl_entries(auth::merge_acl(*acl, {}))) {
       co_return {};
     }

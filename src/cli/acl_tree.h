@@ -34,8 +34,10 @@ class AclTree {
   Result<> record_failure(const Directory& directory, Error error);
   // Prints the directories that denied the caller, and is kOutcomeUnknown if there are any.
   Result<> report_denials() const;
-
-  const std::vector<Directory>& get_changed_directories() const { return changed_; }
+  // After change_acls: says so if the volume's release still gives access that it has removed.
+  Task<> warn_of_release(pb::Acl changes, bool replaces_all) const;
+  // For a change that few directories below the top need. Each then costs a read, not a commit.
+  void skip_unchanged_acls() { skips_unchanged_acls_ = true; }
 
  private:
   Task<Result<>> add_subdirectories(Directory parent, bool includes_hidden,
@@ -48,6 +50,7 @@ class AclTree {
   Directory top_;
   bool is_recursive_;
   bool is_first_pass_ = true;
+  bool skips_unchanged_acls_ = false;
   std::vector<Directory> changed_;
   std::map<Path, Error> denials_;
 };

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/acl_operations.h"
+#include "auth/shares.h"
 #include "base/repeated_field.h"
 #include "cli/acl_passage.h"
 #include "location_client/identity_calls.h"
@@ -64,7 +65,8 @@ class OpenDropBox : public FileCommand {
 
     CO_TRY_ASSIGN(staff_acl_, co_await read_acl(context, top));
     erase_elements(*staff_acl_.mutable_entries(), [](const pb::AclEntry& entry) {
-      return !entry.is_negative() && (entry.rights() & auth::kAdministerRight) == 0;
+      return entry.is_negative() ? entry.rights() == auth::kShareRight
+                                 : (entry.rights() & auth::kAdministerRight) == 0;
     });
     if (auth::get_granted_rights(auth::get_acl_entries(staff_acl_), group_id) != 0) {
       co_return make_error(ErrorCode::kConflict,
@@ -72,9 +74,7 @@ class OpenDropBox : public FileCommand {
                            "read each other's files",
                            group_name_, path_);
     }
-    const pb::Acl passage_entry = auth::make_acl({{group_id, auth::kTraverseRight}});
-    CO_TRY(co_await write_acl(context, top, auth::merge_acl(staff_acl_, passage_entry),
-                              /*replaces_all=*/true));
+    CO_TRY(co_await close_top(context, top, group_id));
     const std::vector members(users.begin(), users.end());
     Result<> result = co_await client::run_until_error(
         members.size(), client::kConcurrentSmallFiles, [&](size_t index) {
@@ -115,6 +115,19 @@ class OpenDropBox : public FileCommand {
     }
     co_return make_error(ErrorCode::kNotEmpty, "{} is neither empty nor a drop box of {}", path_,
                          group_name_);
+  }
+
+  // A share above must not open the box either. A server that refuses the barrier has no shares.
+  Task<Result<>> close_top(FileContext& context, const Directory& top, PrincipalId group) const {
+    const pb::Acl acl =
+        auth::merge_acl(staff_acl_, auth::make_acl({{group, auth::kTraverseRight}}));
+    const auth::AclEntries barrier = auth::list_missing_barriers(
+        auth::get_acl_entries(acl), {{auth::kAnyUserGroup, auth::kEveryRight}}, {});
+    const Result<> result =
+        co_await write_acl(context, top, auth::merge_acl(acl, auth::make_acl(barrier)),
+                           /*replaces_all=*/true);
+    if (result || result.error().code != ErrorCode::kInvalidArgument) co_return result;
+    co_return co_await write_acl(context, top, acl, /*replaces_all=*/true);
   }
 
   Task<Result<>> add_member(FileContext& context, const Directory& top, std::string name,

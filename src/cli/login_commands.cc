@@ -4,6 +4,7 @@
 #include "auth/kerberos.h"
 #include "auth/token.h"
 #include "base/units.h"
+#include "cli/home_volume.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
 #include "location_client/identity_calls.h"
@@ -58,6 +59,7 @@ class LogIn : public CellCommand {
     CO_TRY(obtained);
     CO_TRY_ASSIGN(const pb::TokenClaims claims, read_claims(token_path_));
     print_result(describe_expiry(claims), context.options.prints_json);
+    if (!renews_ && !waits_) co_await warn_of_home_quota(context);
     if (!keeps_alive_) co_return {};
     std::fflush(stdout);
     renews_ = kerberos_.keytab_file.empty();

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/names.h"
 #include "base/snapshot_labels.h"
 #include "base/units.h"
 #include "cli/backlog_recall.h"
@@ -10,29 +11,65 @@
 #include "maintenance/release_diff.h"
 #include "proto/access.pb.h"
 #include "proto/file.pb.h"
+#include "proto/owner.pb.h"
 
 namespace cellfs::cli {
 namespace {
 
 using maintenance::Tool;
 
-constexpr size_t kMaxSnapshotNameBytes = 64;
+using Snapshots = google::protobuf::RepeatedPtrField<pb::Snapshot>;
 
 Result<std::string> make_named_label(const std::string& name) {
-  const bool is_valid =
-      !name.empty() && name.size() <= kMaxSnapshotNameBytes && name[0] != '.' &&
-      std::ranges::all_of(name, [](unsigned char character) {
-        return std::isalnum(character) || std::string_view("._-").contains(character);
-      });
-  if (is_valid) return fmt::format("{}{}", kUserLabelPrefix, name);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "snapshot name '{}' must have 1 to {} letters, digits, '.', '_' or '-', and "
-                    "not start with '.'",
-                    name, kMaxSnapshotNameBytes);
+  TRY(validate_snapshot_name(name));
+  return fmt::format("{}{}", kUserLabelPrefix, name);
 }
 
 Result<> check_error(const pb::Error& error) {
   return error.code() == 0 ? Result<>() : std::unexpected(from_proto(error));
+}
+
+bool is_denied(const auto& result) {
+  return !result && result.error().code == ErrorCode::kAccessDenied;
+}
+
+// Anyone with access to a volume can ask while it serves, and an operator also while it does not.
+Task<Result<Snapshots>> fetch_snapshots(Tool& tool, const pb::VolumeEntry& entry) {
+  pb::GetVolumeInfo::Request request;
+  request.mutable_header()->mutable_view()->set_volume_id(entry.id());
+  request.mutable_header()->mutable_view()->set_kind(pb::VIEW_KIND_SNAPSHOT);
+  const auto local = co_await fetch_local_volume(tool, entry.server(), entry);
+  if (local && !local->has_handed_off_to()) co_return local->snapshots();
+  if (!local && local.error().code != ErrorCode::kAccessDenied)
+    co_return std::unexpected(local.error());
+  CO_TRY_ASSIGN(const auto info, co_await tool.call<pb::GetVolumeInfo>(entry.server(), request));
+  co_return info.snapshots();
+}
+
+// The label and ID of the snapshot that OldFiles shows as `name`.
+Task<Result<std::pair<std::string, uint64_t>>> find_named_snapshot(Tool& tool,
+                                                                   const pb::VolumeEntry& entry,
+                                                                   std::string name) {
+  CO_TRY(validate_snapshot_name(name));
+  CO_TRY_ASSIGN(const Snapshots snapshots, co_await fetch_snapshots(tool, entry));
+  for (const pb::Snapshot& snapshot : snapshots) {
+    for (const std::string& label : snapshot.labels()) {
+      if (label != kBackupLabel && find_visible_name(label) == name)
+        co_return std::pair(label, snapshot.id());
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", name);
+}
+
+Task<Result<uint64_t>> change_owner_snapshot(Tool& tool, const pb::VolumeEntry& entry,
+                                             std::string name, bool is_deletion) {
+  pb::ChangeOwnerSnapshot::Request request;
+  request.set_volume_id(entry.id());
+  request.set_name(name);
+  request.set_is_deletion(is_deletion);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await tool.call<pb::ChangeOwnerSnapshot>(entry.server(), request));
+  co_return reply.snapshot_id();
 }
 
 // Works without a majority. It follows a volume that is moving, and waits for a claim to end.
@@ -104,15 +141,15 @@ class TakeSnapshot : public SnapshotCommand {
     }
     request.set_requires_new_labels(name_.has_value());
     CO_TRY(co_await recall_backlog(context, entry));
-    CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
-    const Result<> cloned = check_error(reply.results(0).error());
-    uint64_t snapshot_id = reply.results(0).snapshot().id();
+    const Result<uint64_t> cloned = co_await take_snapshot(tool, entry, request);
+    uint64_t snapshot_id = cloned.value_or(0);
     if (!cloned && cloned.error().code == ErrorCode::kOutcomeUnknown && entry.has_standby()) {
       has_uncertain_attempt_ = true;
       co_return make_error(ErrorCode::kUnavailable, "{}", cloned.error().message);
     }
     if (!cloned && cloned.error().code == ErrorCode::kExists && has_uncertain_attempt_) {
-      CO_TRY_ASSIGN(snapshot_id, co_await fetch_snapshot_id(tool, entry, request.labels(0)));
+      CO_TRY_ASSIGN(const auto snapshot, co_await find_named_snapshot(tool, entry, *name_));
+      snapshot_id = snapshot.second;
     } else {
       CO_TRY(cloned);
     }
@@ -123,46 +160,38 @@ class TakeSnapshot : public SnapshotCommand {
     co_return {};
   }
 
-  static Task<Result<uint64_t>> fetch_snapshot_id(Tool& tool, const pb::VolumeEntry& entry,
-                                                  std::string label) {
-    CO_TRY_ASSIGN(const auto local, co_await fetch_local_volume(tool, entry.server(), entry));
-    for (const pb::Snapshot& snapshot : local.snapshots()) {
-      if (std::ranges::count(snapshot.labels(), label) > 0) co_return snapshot.id();
-    }
-    co_return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted meanwhile", label);
+  // A caller without a role can still take one as the volume's owner.
+  Task<Result<uint64_t>> take_snapshot(Tool& tool, const pb::VolumeEntry& entry,
+                                       pb::CloneVolumes::Request request) const {
+    const auto reply = co_await tool.call<pb::CloneVolumes>(entry.server(), request);
+    if (name_ && is_denied(reply))
+      co_return co_await change_owner_snapshot(tool, entry, *name_, /*is_deletion=*/false);
+    if (is_denied(reply))
+      co_return add_context(reply.error(), "the volume's owner must name the snapshot");
+    CO_TRY(reply);
+    CO_TRY(check_error(reply->results(0).error()));
+    co_return reply->results(0).snapshot().id();
   }
 
   std::optional<std::string> name_;
 };
 
 class ListSnapshots : public SnapshotCommand {
-  // Anyone with access to a volume can ask while it serves, and an operator also while it does not.
-  static Task<Result<google::protobuf::RepeatedPtrField<pb::Snapshot>>> fetch_snapshots(
-      Tool& tool, const pb::VolumeEntry& entry) {
-    pb::GetVolumeInfo::Request request;
-    request.mutable_header()->mutable_view()->set_volume_id(entry.id());
-    request.mutable_header()->mutable_view()->set_kind(pb::VIEW_KIND_SNAPSHOT);
-    const auto local = co_await fetch_local_volume(tool, entry.server(), entry);
-    if (local && !local->has_handed_off_to()) co_return local->snapshots();
-    if (!local && local.error().code != ErrorCode::kAccessDenied)
-      co_return std::unexpected(local.error());
-    CO_TRY_ASSIGN(const auto info, co_await tool.call<pb::GetVolumeInfo>(entry.server(), request));
-    co_return info.snapshots();
-  }
-
   Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) override {
     CO_TRY_ASSIGN(const auto snapshots, co_await fetch_snapshots(tool, entry));
     Json rows = Json::array();
     for (const pb::Snapshot& snapshot : snapshots) {
       for (const std::string& label : snapshot.labels()) {
         const size_t separator = label.find('/');
-        if (separator == std::string::npos && label != kBackupLabel && label != "repair") continue;
-        rows.push_back(
-            {{"name",
-              label == kBackupLabel ? entry.name() + ".backup" : label.substr(separator + 1)},
-             {"kind", label.starts_with(kUserLabelPrefix) ? "named" : label.substr(0, separator)},
-             {"id", snapshot.id()},
-             {"time", format_wall_time(snapshot.creation_time_ns())}});
+        if (separator == std::string::npos && !is_user_label(label) && label != "repair") continue;
+        std::string kind = label.substr(0, separator);
+        if (label.starts_with(kUserLabelPrefix)) kind = "named";
+        if (label.starts_with(kHourlyLabelPrefix)) kind = "hourly";
+        rows.push_back({{"name", label == kBackupLabel ? entry.name() + ".backup"
+                                                       : label.substr(separator + 1)},
+                        {"kind", kind},
+                        {"id", snapshot.id()},
+                        {"time", format_wall_time(snapshot.creation_time_ns())}});
       }
     }
     print_result(rows, context.options.prints_json);
@@ -174,14 +203,17 @@ class DeleteSnapshot : public SnapshotCommand {
   void add_arguments(Arguments& arguments) override {
     SnapshotCommand::add_arguments(arguments);
     arguments.add_required("SNAPSHOT", name_, "A name from `volume list-snapshots`");
-    arguments.add_optional("--kind", kind_, "named (default), repository, repair or restore");
+    arguments.add_optional("--kind", kind_, "Needed for the kinds repository, repair and restore");
   }
 
-  Result<std::string> make_label(const pb::VolumeEntry& entry) const {
+  Task<Result<std::string>> find_label(Tool& tool, const pb::VolumeEntry& entry) const {
     if (name_ == entry.name() + ".backup" && (kind_.empty() || kind_ == kBackupLabel))
-      return kBackupLabel;
-    if (kind_.empty() || kind_ == "named") return make_named_label(name_);
-    return kind_ == name_ ? name_ : kind_ + "/" + name_;
+      co_return kBackupLabel;
+    if (kind_ == "named") co_return make_named_label(name_);
+    if (kind_ == name_ || kind_ == "hourly") co_return name_;
+    if (!kind_.empty()) co_return kind_ + "/" + name_;
+    CO_TRY_ASSIGN(const auto snapshot, co_await find_named_snapshot(tool, entry, name_));
+    co_return snapshot.first;
   }
 
   Task<Result<>> run_on_volume(Context& /*context*/, Tool& tool, pb::VolumeEntry entry) override {
@@ -189,10 +221,14 @@ class DeleteSnapshot : public SnapshotCommand {
     pb::SnapshotLabel& label = *request.add_labels();
     label.set_volume_id(entry.id());
     label.set_must_exist(true);
-    CO_TRY_ASSIGN(*label.mutable_label(), make_label(entry));
-    CO_TRY_ASSIGN(const auto reply,
-                  co_await tool.call<pb::SetSnapshotLabels>(entry.server(), request));
-    co_return check_error(reply.errors(0));
+    CO_TRY_ASSIGN(*label.mutable_label(), co_await find_label(tool, entry));
+    const auto reply = co_await tool.call<pb::SetSnapshotLabels>(entry.server(), request);
+    if (is_denied(reply) && label.label().starts_with(kOwnerLabelPrefix)) {
+      CO_TRY(co_await change_owner_snapshot(tool, entry, name_, /*is_deletion=*/true));
+      co_return {};
+    }
+    CO_TRY(reply);
+    co_return check_error(reply->errors(0));
   }
 
   std::string name_;
@@ -210,7 +246,8 @@ class DiffVolume : public SnapshotCommand {
     pb::DiffVolume::Request request;
     request.set_volume_id(entry.id());
     if (snapshot_) {
-      CO_TRY_ASSIGN(*request.mutable_base_label(), make_named_label(*snapshot_));
+      CO_TRY_ASSIGN(const auto snapshot, co_await find_named_snapshot(tool, entry, *snapshot_));
+      request.set_base_label(snapshot.first);
     } else if (entry.release_incarnation() == entry.incarnation()) {
       request.set_base_label(fmt::format("{}{}", kReleaseLabelPrefix, entry.release()));
     }

@@ -8,6 +8,7 @@
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/maintenance/hourly_snapshots.h"
 #include "fileserver/partition_set.h"
 #include "fileserver/volumes/volume_status.h"
 #include "location_client/directory_follower.h"
@@ -27,8 +28,9 @@ constexpr Duration kMaxStartupWait = 2s;
 // it: they see only what it publishes in the VolumeTable.
 class VolumeManager {
  public:
-  VolumeManager(const Config& config, const rpc::Credentials& credentials, PartitionSet& partitions,
-                VolumeTable& table, FileService& files, client::DirectoryFollower& directory)
+  VolumeManager(const Config& config, const FileServerConfig& settings,
+                const rpc::Credentials& credentials, PartitionSet& partitions, VolumeTable& table,
+                FileService& files, client::DirectoryFollower& directory)
       : partitions_(partitions),
         directory_(directory),
         claims_(partitions.get_start_position()),
@@ -45,7 +47,9 @@ class VolumeManager {
                  files},
         entry_cache_(loop_, config.node.name, partitions.list_state_paths(kEntryCacheFile)),
         link_(context_, config, credentials, entry_cache_, directory),
-        controllers_(context_, link_, credentials) {
+        controllers_(context_, link_, credentials),
+        hourly_snapshots_(context_,
+                          {settings.hourly_snapshot_interval, settings.hourly_snapshot_count}) {
     peers_.set_address(config.node.name, config.node.address);
     // Mounts could not report their open files while the volume refused their calls.
     volumes_.set_resumption_observer([&files](VolumeId id) { files.start_grace_period(id); });
@@ -59,6 +63,7 @@ class VolumeManager {
     }
     add_audit_handlers(server, context_);
     add_revocation_handlers(server, context_);
+    add_owner_handlers(server, context_);
     add_check_handlers(server, context_, settings.allows_damage_injection);
     partitions_.add_handlers(server, context_);
     add_task_handler<pb::VouchForDisk>(server, context_,
@@ -99,6 +104,7 @@ class VolumeManager {
     directory_.move_state_file(partitions_.get_state_directory() / kPrincipalsFile);
     entry_cache_.start(partitions_.get_state_directory() / kEntryCacheFile);
     controllers_.start();
+    hourly_snapshots_.start();
     started_.notify();
   }
 
@@ -127,6 +133,7 @@ class VolumeManager {
       partitions_.collect_status(context_, status);
       collect_volume_status(context_, status);
       controllers_.collect_status(status);
+      hourly_snapshots_.collect_status(status);
       if (Clock::now() - link_.get_contact_time() > kLocationSilenceLimit) {
         add_problem(status, "no location server answers, so jobs do not run",
                     "Check the location servers and the network to them.");
@@ -151,6 +158,7 @@ class VolumeManager {
   EntryCache entry_cache_;
   LocationLink link_;
   ControllerHost controllers_;
+  HourlySnapshots hourly_snapshots_;
   LoadReporter load_reporter_{context_, link_, controllers_};
   Signal started_;
   std::mutex status_mutex_;
@@ -198,8 +206,8 @@ Result<> run_file_server(const Config& config) {
              FileService::create({.runtime_directory = config.node.runtime_directory,
                                   .may_inherit_leases = server.partitions->may_inherit_leases()},
                                  server.table));
-  server.manager.emplace(config, credentials, *server.partitions, server.table, *server.files,
-                         *server.directory);
+  server.manager.emplace(config, settings, credentials, *server.partitions, server.table,
+                         *server.files, *server.directory);
   rpc::Server& data_server = server.data_server.emplace(std::move(options));
   server.files->register_handlers(data_server);
   server.manager->add_handlers(data_server, settings);

@@ -40,7 +40,7 @@ bool may_record_deletion(const pb::DumpEntry& dump, const pb::DumpEntry& earlier
   const std::set<SnapshotName> names = list_snapshot_names(dump.snapshots());
   return std::ranges::any_of(list_snapshot_names(earlier.snapshots()), [&](const auto& name) {
     return name.first != kBackupLabel && !name.first.starts_with(kNightlyLabelPrefix) &&
-           !names.contains(name);
+           !name.first.starts_with(kHourlyLabelPrefix) && !names.contains(name);
   });
 }
 

@@ -20,6 +20,12 @@ std::string make_temporary_name() {
   return fmt::format(".cellfs-partial-{:016x}", generate_random_id());
 }
 
+Task<> release_unnamed_file(Client& client, InodeAddress address) {
+  pb::RenewHolds::Request request;
+  request.add_closed_orphans(std::to_underlying(address.inode));
+  std::ignore = co_await client.read<pb::RenewHolds>(address.view, request, {Clock::now() + 2s});
+}
+
 bool is_all_zeros(std::string_view data) {
   return data.starts_with('\0') && data.starts_with(data.substr(1));  // One memcmp.
 }

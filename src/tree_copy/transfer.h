@@ -43,6 +43,9 @@ inline constexpr size_t kConcurrentLargeFiles = 4;
 inline constexpr size_t kChunksInFlight = 12;  // For each large file, of kMaxIoBytes each.
 
 std::string make_temporary_name();
+// Frees the file's quota without waiting for its hold to lapse, which is what happens if this
+// fails.
+Task<> release_unnamed_file(Client& client, InodeAddress address);
 bool is_all_zeros(std::string_view data);
 
 // Awaits make_task(0) to make_task(count - 1), at most `concurrency` at a time, and starts none

@@ -251,7 +251,7 @@ class Upload {
     if (result) {
       ++totals_.file_count;
     } else {
-      co_await release_unnamed_file(address);
+      co_await release_unnamed_file(client_, address);
     }
     co_return result;
   }
@@ -264,13 +264,6 @@ class Upload {
     request.set_publishes_unnamed(true);
     CO_TRY(co_await client_.mutate<pb::LinkFile>(address.view, request, options_.call));
     co_return {};
-  }
-
-  // Frees its quota without waiting for the hold to lapse, which is what happens if this fails.
-  Task<> release_unnamed_file(InodeAddress address) {
-    pb::RenewHolds::Request request;
-    request.add_closed_orphans(std::to_underlying(address.inode));
-    std::ignore = co_await client_.read<pb::RenewHolds>(address.view, request, {Clock::now() + 2s});
   }
 
   Task<Result<>> write_chunks(const LocalEntry& entry, const File& file, std::string chunk,

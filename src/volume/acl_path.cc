@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "auth/shares.h"
 #include "volume/node_source.h"
 
 namespace cellfs::volume {
@@ -40,11 +41,19 @@ Result<AclPath> load_acl_path(NodeSource& source, InodeId directory) {
     TRY_ASSIGN(const InodePtr inode, source.get_inode(directory));
     DirectoryAccess access = get_directory_access(*inode);
     if (path.empty() || access != path.back()) path.push_back(std::move(access));
-    if (directory == kRootInode) return path;
+    if (directory == kRootInode) {
+      propagate_shares(path);
+      return path;
+    }
     directory = InodeId{inode->attributes().parent()};
   }
   return make_error(ErrorCode::kNameTooLong, "directories are nested more than {} deep",
                     kMaxDirectoryDepth);
+}
+
+void propagate_shares(AclPath& path) {
+  for (size_t index = path.size(); index > 1; --index)
+    auth::apply_shares(path[index - 2].acl, auth::list_passed_entries(path[index - 1].acl));
 }
 
 bool changes_acl_paths(const pb::Node* before, const pb::Node* after) {

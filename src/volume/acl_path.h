@@ -31,10 +31,13 @@ struct DirectoryAccess {
 
 DirectoryAccess get_directory_access(const pb::Node& directory);
 
-// A directory and then its ancestors, without those that equal the preceding one.
+// A directory and then its ancestors, without those that equal the preceding one. Each ACL includes
+// the shares that reach it.
 using AclPath = boost::container::small_vector<DirectoryAccess, 1>;
 
 Result<AclPath> load_acl_path(NodeSource& source, InodeId directory);
+// For a path that the caller has assembled.
+void propagate_shares(AclPath& path);
 
 // Whether replacing the node `before` by `after` can change a path. Either may be null.
 bool changes_acl_paths(const pb::Node* before, const pb::Node* after);

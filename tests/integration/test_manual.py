@@ -82,7 +82,8 @@ def test_home(run_page, start_cell, create_users):
     cell.run("file", "rm", "user.ada:/thesis.tex")
 
     run_page("docs/user/user-guide.md", cell.directory / "client.toml")
-    assert cell.read_file("user.ada:/thesis-yesterday.tex") == b"draft"
+    for name in "thesis.tex", "thesis-old.tex":
+        assert cell.read_file(f"user.ada:/{name}") == b"draft"
     home = "root.cell:/users/ada"
     cell.write_file(f"{home}/work/paper/figures/plot", b"text", token_file=ben_token)
     cell.write_file(f"{home}/public_html/index.html", b"page")
@@ -90,6 +91,8 @@ def test_home(run_page, start_cell, create_users):
     for token in ben_token, "/dev/null":
         for path in "user.ada:/", "user.ada:/work":
             cell.run("file", "ls", path, token_file=token, status=1)
+        for path in "user.ada:/thesis.tex", "user.ada.backup:/thesis.tex":
+            cell.read_file(path, token_file=token, status=1)
 
 
 @pytest.mark.parametrize("has_administrator", [True, False])

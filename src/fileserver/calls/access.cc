@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "auth/acl_operations.h"
+#include "auth/shares.h"
 #include "fileserver/calls/access_history.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/removed_directories.h"
@@ -45,6 +46,33 @@ std::unexpected<Error> make_denial(const auth::Identity& identity, const Inode& 
                     "permission denied: {} lacks the right '{}' on the {}", identity.name,
                     auth::format_rights(auth::drop_implied_rights(alternatives)),
                     is_directory(inode) ? "directory" : "file");
+}
+
+// See AccessChecker::is_traversal_subset.
+bool is_path_subset(const volume::AclPath& path, const volume::AclPath& other_path) {
+  return std::ranges::all_of(other_path, [&](const DirectoryAccess& other_access) {
+    return std::ranges::any_of(path, [&](const DirectoryAccess& access) {
+      return other_access.is_private
+                 ? access == other_access
+                 : auth::is_acl_subset(access.acl, other_access.acl, auth::kTraverseRight);
+    });
+  });
+}
+
+// Whether a file certainly gives nobody more access in `directory` than in `other`.
+Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, InodeId other) {
+  TRY_ASSIGN(volume::AclPath path, source.get_acl_path(directory));
+  TRY_ASSIGN(const volume::AclPath other_path, source.get_acl_path(other));
+  // Who can only pass through a directory, on the way to a share, sees none of its files.
+  auth::AclEntries& acl = path.front().acl;
+  acl.erase(std::ranges::remove(acl, true,
+                                [](const auth::AclEntry& entry) {
+                                  return !entry.is_negative && entry.rights == auth::kTraverseRight;
+                                })
+                .begin(),
+            acl.end());
+  return is_path_subset(path, other_path) &&
+         auth::is_acl_subset(acl, other_path.front().acl, auth::kAllRights);
 }
 
 }  // namespace
@@ -113,12 +141,12 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
   TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
   TRY_ASSIGN(const Rights parent_rights, get_rights(*parent));
   if ((parent_rights & auth::kAdministerRight) != 0) return {};
-  TRY_ASSIGN(const bool is_subset,
-             is_traversal_subset(get_inode_id(directory), get_inode_id(*parent)));
-  if (is_subset && (is_directory(inode) ||
-                    auth::is_acl_subset(directory.acl(), parent->acl(), auth::kAllRights))) {
-    return {};
-  }
+  const InodeId target = get_inode_id(directory);
+  const InodeId source = get_inode_id(*parent);
+  TRY_ASSIGN(const bool is_subset, is_directory(inode)
+                                       ? is_subtree_access_subset(target, source)
+                                       : is_file_access_subset(source_, target, source));
+  if (is_subset) return {};
   return make_error(
       ErrorCode::kAccessDenied,
       "permission denied: the target directory would widen access to what {} does not own",
@@ -128,16 +156,20 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
 Result<bool> AccessChecker::is_traversal_subset(InodeId directory, InodeId other) {
   TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   TRY_ASSIGN(const volume::AclPath other_path, source_.get_acl_path(other));
-  return std::ranges::all_of(other_path, [&](const DirectoryAccess& other_access) {
-    return std::ranges::any_of(path, [&](const DirectoryAccess& access) {
-      return other_access.is_private
-                 ? access == other_access
-                 : auth::is_acl_subset(access.acl, other_access.acl, auth::kTraverseRight);
-    });
-  });
+  return is_path_subset(path, other_path);
 }
 
-// The rights that the directory's own ACL and mode give, without regard to its ancestors.
+Result<bool> AccessChecker::is_subtree_access_subset(InodeId directory, InodeId other) {
+  TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
+  TRY_ASSIGN(const volume::AclPath other_path, source_.get_acl_path(other));
+  if (!auth::is_acl_subset(auth::list_passed_entries(path[0].acl),
+                           auth::list_passed_entries(other_path[0].acl), auth::kEveryRight)) {
+    return false;
+  }
+  return is_traversal_subset(directory, other);
+}
+
+// The rights that the directory's ACL and mode give, if the caller can pass its ancestors.
 Rights AccessChecker::evaluate_directory(const DirectoryAccess& directory) {
   Rights rights = auth::evaluate_acl(directory.acl, identity_);
   if (rights != auth::kAllRights && is_volume_owner()) {
@@ -167,6 +199,7 @@ Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
   if (directory == memoized_directory_) return memoized_rights_;
   TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   memoized_directory_ = directory;
+  memoized_shares_ = auth::list_passed_entries(path.front().acl);
   return memoized_rights_ = evaluate_path(path);
 }
 
@@ -181,12 +214,15 @@ Result<Rights> AccessChecker::get_rights_without_directory(const Inode& orphan) 
 
 Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
   if (is_directory(inode)) {
+    DirectoryAccess access = volume::get_directory_access(inode);
     if (get_inode_id(inode) != kRootInode) {
       TRY_ASSIGN(const Rights parent_rights, get_directory_rights(get_parent(inode)));
       if (parent_rights == 0) return 0;
+      auth::apply_shares(access.acl, memoized_shares_);
     }
-    const Rights rights = evaluate_directory(volume::get_directory_access(inode));
+    const Rights rights = evaluate_directory(access);
     memoized_directory_ = get_inode_id(inode);
+    memoized_shares_ = auth::list_passed_entries(access.acl);
     memoized_rights_ = get_content_rights(rights);
     return rights;
   }

@@ -40,6 +40,8 @@ class AccessChecker {
   Result<> require_transfer(const volume::Inode& inode, const volume::Inode& directory);
   // Whether everyone who can pass through `directory` can certainly also pass through `other`.
   Result<bool> is_traversal_subset(InodeId directory, InodeId other);
+  // Whether a tree certainly gives nobody more access below `directory` than below `other`.
+  Result<bool> is_subtree_access_subset(InodeId directory, InodeId other);
   // Whether the caller is the inode's owner, or in the group that is. The volume's owner also owns
   // its root.
   bool is_owner(const pb::Attributes& attributes);
@@ -65,6 +67,7 @@ class AccessChecker {
   // The last result of get_directory_rights, which serves all entries of a listing.
   InodeId memoized_directory_{};
   auth::Rights memoized_rights_ = 0;
+  auth::AclEntries memoized_shares_;  // What that directory passes to its subdirectories.
 };
 
 using volume::get_inode_id;

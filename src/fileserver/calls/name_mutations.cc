@@ -179,8 +179,8 @@ Result<> create_child(MutationContext& context, const Name& name,
 
 // Rights depend on every ancestor, so moving a directory can change them throughout its tree.
 Result<> invalidate_inherited_rights(MutationContext& context, InodeId source, InodeId target) {
-  TRY_ASSIGN(const bool is_subset, context.access.is_traversal_subset(source, target));
-  TRY_ASSIGN(const bool is_superset, context.access.is_traversal_subset(target, source));
+  TRY_ASSIGN(const bool is_subset, context.access.is_subtree_access_subset(source, target));
+  TRY_ASSIGN(const bool is_superset, context.access.is_subtree_access_subset(target, source));
   if (!is_subset || !is_superset)
     context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
   return {};
@@ -356,6 +356,10 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
     TRY(check_expected_inode(source, request.expected_source_inode()));
   if (request.has_expected_target_inode())
     TRY(check_expected_inode(target, request.expected_target_inode()));
+  if (request.has_expected_target_data_version() && target.child &&
+      target.child->data_version() != request.expected_target_data_version()) {
+    return make_error(ErrorCode::kConflict, "'{}' has changed", target.text);
+  }
 
   if (!is_same_inode)
     TRY(audit_rename(context, source.describe_for_audit(), target.describe_for_audit(),

@@ -35,7 +35,8 @@ Result<PrincipalId> choose_owner(MutationContext& context, InodeId directory,
   TRY_ASSIGN(const volume::InodePtr parent, context.transaction.get_inode(directory));
   const int32_t owner = (replaced ? *replaced : parent->attributes()).owner();
   if (owner <= 0 || PrincipalId{owner} == auth::kAnonymousUser) return context.identity.user;
-  auth::AclEntries acl = auth::get_acl_entries(parent->acl());
+  TRY_ASSIGN(const volume::AclPath path, context.transaction.get_acl_path(directory));
+  auth::AclEntries acl = path.front().acl;
   for (auth::AclEntry& entry : acl) {
     if (entry.principal == auth::kAdministratorsGroup) entry.rights = 0;
   }

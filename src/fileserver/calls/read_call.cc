@@ -143,7 +143,8 @@ void add_handlers(ServiceState& state, rpc::Server& server) {
 void register_read_handlers(ServiceState& state, rpc::Server& server) {
   add_handlers<pb::GetAttributes, pb::GetManyAttributes, pb::Lookup, pb::ListDirectory,
                pb::ReadFile, pb::GetAcl, pb::GetExtendedAttributes, pb::SeekFile, pb::ListChanges,
-               pb::TestLock, pb::RenewHolds, pb::ListSubdirectories>(state, server);
+               pb::TestLock, pb::RenewHolds, pb::ListSubdirectories, pb::SelectPrivateInodes>(
+      state, server);
   server.add_handler<pb::GetVolumeInfo>(
       [&state](rpc::Call call, pb::GetVolumeInfo::Request request) {
         // Selects the current release, or the live volume in place of a snapshot.

@@ -59,6 +59,8 @@ Result<> execute_call(ReadContext&, const pb::Lookup::Request&, pb::Lookup::Repl
 Result<> execute_call(ReadContext&, const pb::ListDirectory::Request&, pb::ListDirectory::Reply&);
 Result<> execute_call(ReadContext&, const pb::ListSubdirectories::Request&,
                       pb::ListSubdirectories::Reply&);
+Result<> execute_call(ReadContext&, const pb::SelectPrivateInodes::Request&,
+                      pb::SelectPrivateInodes::Reply&);
 Result<> execute_call(ReadContext&, const pb::ReadFile::Request&, pb::ReadFile::Reply&);
 Result<> execute_call(ReadContext&, const pb::GetAcl::Request&, pb::GetAcl::Reply&);
 Result<> execute_call(ReadContext&, const pb::GetExtendedAttributes::Request&,

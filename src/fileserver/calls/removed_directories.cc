@@ -38,6 +38,7 @@ Result<volume::AclPath> load_removed_acl_path(InodeSource& source, InodeId direc
     const Result<volume::AclPath> ancestors = source.get_acl_path(directory);
     if (ancestors) {
       path.insert(path.end(), ancestors->begin(), ancestors->end());
+      volume::propagate_shares(path);
       return path;
     }
     // A reader may have seen the directory's removal between its two calls.

@@ -15,6 +15,7 @@ void add_claim_handlers(rpc::Server& server, Context& context);
 void add_listing_handlers(rpc::Server& server, Context& context);
 void add_name_handlers(rpc::Server& server, Context& context);
 void add_snapshot_handlers(rpc::Server& server, Context& context);
+void add_owner_handlers(rpc::Server& server, Context& context);
 void add_diff_handlers(rpc::Server& server, Context& context);
 void add_dump_handlers(rpc::Server& server, Context& context);
 void add_restore_handlers(rpc::Server& server, Context& context);
@@ -24,6 +25,9 @@ void add_check_handlers(rpc::Server& server, Context& context, bool allows_damag
 // Acquires a claim that blocks mutations and ends with the caller's connection.
 Task<Result<ClaimGrant>> acquire_tool_claim(Context& context, rpc::Call& call,
                                             const pb::AcquireClaim::Request& request);
+// The claim lasts for one commit, and does not block users: the commit is ordered with theirs.
+Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
+                                  volume::TransactionHook body);
 pb::Claim describe_claim(Context& context, const ClaimGrant& grant);
 
 inline Result<> check_batch_size(int size) {

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "auth/shares.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -21,10 +23,17 @@ pb::Acl make_barrier(const volume::DirectoryAccess& directory) {
   if (directory.is_private) return make_exclusive_acl(directory.owner);
   auth::AclEntries entries;
   for (const auth::AclEntry& entry : directory.acl) {
-    if ((entry.rights & auth::kLookupOrTraverse) != 0)
-      entries.push_back({entry.principal, auth::kAllRights, entry.is_negative});
+    if ((entry.rights & auth::kLookupOrTraverse) == 0) continue;
+    const auth::Rights rights = auth::kAllRights | (entry.is_negative ? 0 : auth::kShareRight);
+    entries.push_back({entry.principal, rights, entry.is_negative});
   }
   return auth::make_acl(entries);
+}
+
+auth::AclEntries add_shares(const pb::Acl& acl, const auth::AclEntries& parent_access) {
+  auth::AclEntries entries = auth::get_acl_entries(acl);
+  auth::apply_shares(entries, auth::list_passed_entries(parent_access));
+  return entries;
 }
 
 }  // namespace
@@ -110,12 +119,19 @@ std::optional<RevocationFilter::LaterState> RevocationFilter::find_last_state(
   return state;
 }
 
+auth::AclEntries RevocationFilter::find_current_access(InodeId directory) {
+  const Result<volume::AclPath> path = source_.get_acl_path(directory);
+  return path ? path->front().acl : auth::AclEntries();
+}
+
 // One that restrict_inode has not seen is taken as it is now, or as closed if it does not exist.
 const RevocationFilter::Directory& RevocationFilter::get_directory(InodeId id) {
   const auto [entry, is_new] = directories_.try_emplace(id);
   if (const auto current =
-          is_new && is_same_volume_ ? find_inode(id, pb::FILE_TYPE_DIRECTORY) : nullptr)
-    entry->second = {current->acl(), current->acl(), current->acl(), {id}, id};
+          is_new && is_same_volume_ ? find_inode(id, pb::FILE_TYPE_DIRECTORY) : nullptr) {
+    const auth::AclEntries access = find_current_access(id);
+    entry->second = {current->acl(), current->acl(), access, access, {id}, id};
+  }
   return entry->second;
 }
 
@@ -164,7 +180,20 @@ bool RevocationFilter::restrict_directory(pb::StreamInode& inode,
   pb::Acl acl = inode.acl();
   for (const pb::Acl& limit : limits)
     acl = auth::intersect_acls(acl, auth::merge_acl(limit, make_exclusive_acl(copy_.owner)));
-  const bool is_changed = !auth::is_acl_subset(inode.acl(), acl, mask_);
+  const auth::AclEntries no_access;
+  const auth::AclEntries& parent_access = id == kRootInode ? no_access : parent.restricted_access;
+  if (directory.successors.empty()) {
+    const Directory& last_parent =
+        last ? get_directory(InodeId{last->attributes.parent()}) : parent;
+    directory.last_access = add_shares(directory.last_acl, last_parent.last_access);
+  } else {
+    directory.last_access = find_current_access(directory.location);
+  }
+  // A directory that has left a share returns into it, but stays closed.
+  const auth::AclEntries barriers = auth::list_missing_barriers(
+      auth::get_acl_entries(acl), auth::list_passed_entries(parent_access), directory.last_access);
+  if (!barriers.empty()) acl = auth::merge_acl(acl, auth::make_acl(barriers));
+  const bool is_changed = !barriers.empty() || !auth::is_acl_subset(inode.acl(), acl, mask_);
   if (is_changed) {
     const auto get_owner_rights = [&](const pb::Acl& source) {
       return auth::get_granted_rights(auth::get_acl_entries(source), copy_.owner);
@@ -173,7 +202,7 @@ bool RevocationFilter::restrict_directory(pb::StreamInode& inode,
     *inode.mutable_acl() = auth::merge_acl(
         acl, auth::make_acl({{copy_.owner, copy_.owner != PrincipalId{} ? rights : 0}}));
   }
-  directory.restricted_acl = inode.acl();
+  directory.restricted_access = add_shares(inode.acl(), parent_access);
   directories_[id] = std::move(directory);
   return is_changed;
 }
@@ -184,9 +213,9 @@ std::vector<pb::Acl> RevocationFilter::list_narrower_acls(const pb::Attributes& 
   if (last.parent() == former.parent()) return {};
   const Directory& former_parent = get_directory(InodeId{former.parent()});
   std::vector<pb::Acl> limits = list_barriers(last, former_parent);
-  limits.push_back(get_directory(InodeId{last.parent()}).last_acl);
+  limits.push_back(auth::make_acl(get_directory(InodeId{last.parent()}).last_access));
   std::erase_if(limits, [&](const pb::Acl& limit) {
-    return auth::is_acl_subset(former_parent.restricted_acl, limit,
+    return auth::is_acl_subset(former_parent.restricted_access, auth::get_acl_entries(limit),
                                mask_ & (auth::kReadRight | auth::kWriteRight));
   });
   return limits;

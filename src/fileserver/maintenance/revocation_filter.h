@@ -36,7 +36,9 @@ class RevocationFilter {
   struct Directory {
     pb::Acl former_acl;
     pb::Acl last_acl;
-    pb::Acl restricted_acl;
+    // These two include the shares that reach the directory.
+    auth::AclEntries last_access;
+    auth::AclEntries restricted_access;
     // The directories that it has become, or that have its path.
     boost::container::small_vector<InodeId, 2> successors;
     InodeId location = kRootInode;  // A successor, or else the nearest ancestor's.
@@ -44,6 +46,7 @@ class RevocationFilter {
 
   volume::InodePtr find_inode(InodeId id, pb::FileType type);
   std::optional<LaterState> find_last_state(const pb::Attributes& former);
+  auth::AclEntries find_current_access(InodeId directory);
   const Directory& get_directory(InodeId id);
   pb::Acl find_last_acl(const LaterState& state, const Directory& former_parent);
   std::vector<pb::Acl> list_barriers(const pb::Attributes& last, const Directory& former_parent);

@@ -66,22 +66,6 @@ Result<> check_named_snapshot_count(const pb::VolumeMetadata& metadata) {
                     kMaxNamedSnapshotCount);
 }
 
-// The claim lasts for one commit, and does not block users: the commit is ordered with theirs.
-Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
-                                  volume::TransactionHook body) {
-  const uint64_t volume_id = std::to_underlying(request.volume);
-  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
-  CO_TRY(check_not_isolated(*local));  // First, so that the caller looks for a promoted standby.
-  CO_TRY(check_not_stalled(local->read_write));
-  // A caller that only retried would starve behind holders that queue.
-  request.wait_deadline = Clock::now() + kMaxClaimWait;
-  CO_TRY_ASSIGN(const ScopedClaim claim,
-                co_await context.claims.acquire_scoped_claim(std::move(request)));
-  CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, volume_id));
-  co_return co_await context.volumes.commit(copy,
-                                            context.claims.make_guard(*claim, std::move(body)));
-}
-
 Result<> prune_labels(volume::Transaction& transaction, const pb::CloneVolumes::Request& request) {
   if (request.pruned_label_prefix().empty()) return {};
   const LabelChanges labels =
@@ -124,9 +108,9 @@ Task<Result<pb::CloneResult>> commit_clone(Context& context, ClaimRequest claim_
     result.set_incarnation(transaction.get_metadata().volume().incarnation());
     LabelChanges labels;
     for (const std::string& label : request.labels()) {
+      if (request.requires_new_labels())
+        TRY(check_name_is_unused(transaction.get_metadata(), label));
       if (volume::find_snapshot(transaction.get_metadata(), label)) {
-        if (request.requires_new_labels())
-          return make_error(ErrorCode::kExists, "snapshot '{}' already exists", label);
         const std::string& prefix = request.pruned_label_prefix();
         if (!prefix.empty() && label.starts_with(prefix)) continue;  // Only retention removes it.
       }
@@ -207,6 +191,21 @@ ReplyTask<pb::SetSnapshotLabels> set_labels(Context& context, rpc::Call& call,
 }
 
 }  // namespace
+
+Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
+                                  volume::TransactionHook body) {
+  const uint64_t volume_id = std::to_underlying(request.volume);
+  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  CO_TRY(check_not_isolated(*local));  // First, so that the caller looks for a promoted standby.
+  CO_TRY(check_not_stalled(local->read_write));
+  // A caller that only retried would starve behind holders that queue.
+  request.wait_deadline = Clock::now() + kMaxClaimWait;
+  CO_TRY_ASSIGN(const ScopedClaim claim,
+                co_await context.claims.acquire_scoped_claim(std::move(request)));
+  CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, volume_id));
+  co_return co_await context.volumes.commit(copy,
+                                            context.claims.make_guard(*claim, std::move(body)));
+}
 
 void add_snapshot_handlers(rpc::Server& server, Context& context) {
   add_task_handler<pb::CloneVolumes>(server, context, clone_volumes);

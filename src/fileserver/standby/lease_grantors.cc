@@ -4,6 +4,8 @@
 
 #include "base/random.h"
 
+#include "fileserver/maintenance/hourly_plan.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -72,6 +74,8 @@ ReplyTask<pb::RenewStandbyLease> LeaseGrantors::renew_lease(
     const Duration wait = partition->get_storage().get_write_wait();
     if (wait >= kMinReportedStallDuration && !partition->is_retired())
       (*reply.mutable_stall_ms_by_store())[partition->get_store_id()] = to_milliseconds(wait);
+    if (partition->check_usable() && is_short_of_space(partition->get_storage().get_space_usage()))
+      (*reply.mutable_short_stores())[partition->get_store_id()] = partition->is_nearly_full();
   }
   if (request.link_id() == 0) {
     std::erase_if(links_, [&](const auto& item) {

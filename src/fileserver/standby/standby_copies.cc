@@ -310,6 +310,12 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
     LabelChanges labels = list_labels(transaction.get_metadata());
     // The first mirrored commit replaces all labels. Until then, a recovery needs these.
     std::erase_if(labels, [&](const auto& item) {
+      // The primary may have deleted it to make room for this catch-up.
+      if (item.first.starts_with(kHourlyLabelPrefix) &&
+          std::ranges::count(request.snapshots(), std::to_underlying(item.second),
+                             &pb::Snapshot::id) == 0) {
+        return false;
+      }
       return item.second <= base &&
              (is_user_label(item.first) || item.first == kFormerReleaseLabel);
     });

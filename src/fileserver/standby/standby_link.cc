@@ -19,6 +19,7 @@ Task<> StandbyLink::renew_leases(std::shared_ptr<StandbyLink> link) {
     co_await link->renew_lease();
     co_await link->context_.loop.sleep_for(kRenewalInterval);
   }
+  link->context_.short_standby_stores.erase(link->server_);
 }
 
 Task<> StandbyLink::renew_lease() {
@@ -34,6 +35,7 @@ Task<> StandbyLink::renew_lease() {
   const TimePoint expiry = compute_lease_expiry(Clock::now());
   const auto reply = co_await (*channel)->call<pb::RenewStandbyLease>(request, expiry);
   is_revoked_ = !reply && reply.error().code == ErrorCode::kFenced;
+  if (!reply) context_.short_standby_stores.erase(server_);
   if (!reply && !is_revoked_) co_return;
   const bool has_changed = !has_lease();
   if (reply) {
@@ -43,6 +45,8 @@ Task<> StandbyLink::renew_lease() {
     id_ = reply->link_id();
     last_attachment_id_ = std::max(last_attachment_id_, reply->last_attachment_id());
     stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
+    context_.short_standby_stores[server_] = {reply->short_stores().begin(),
+                                              reply->short_stores().end()};
     renewal_deadline_ = expiry;
     observer_.on_deadline_change();
     *lease_expiry_ = expiry;

@@ -105,6 +105,8 @@ struct Context {
   TaskSemaphore catch_up_permits{16};
   TaskSemaphore stalled_catch_up_permits{16};  // For those that only a stalled disk can serve.
   std::map<const ServedPartition*, AwaitedReads> awaited_reads = {};
+  // By server: pb::RenewStandbyLease::Reply::short_stores.
+  std::map<std::string, std::map<uint64_t, bool>> short_standby_stores = {};
   size_t opening_partition_count = 0;  // Their volumes are not known yet.
   size_t closed_partition_count = 0;   // Those, and the ones that failed to open.
   uint64_t dumped_bytes = 0;           // Sent to tools, not to other file servers.

@@ -70,6 +70,15 @@ bool has_labelled_snapshot(const pb::VolumeMetadata& metadata, SnapshotId snapsh
   return found != nullptr && !found->labels().empty();
 }
 
+Result<> check_name_is_unused(const pb::VolumeMetadata& metadata, std::string_view label) {
+  const auto name = find_visible_name(label);
+  for (const auto& [other, snapshot] : list_labels(metadata)) {
+    if (other == label || (name && find_visible_name(other) == name))
+      return make_error(ErrorCode::kExists, "snapshot '{}' already exists", name.value_or(label));
+  }
+  return {};
+}
+
 Result<> apply_label_changes(volume::Transaction& transaction, const LabelChanges& changes) {
   // Additions come first, so that a snapshot whose label is exchanged always has one.
   for (const auto& [label, snapshot] : changes) {

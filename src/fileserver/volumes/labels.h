@@ -45,6 +45,9 @@ SnapshotId get_labelled_snapshot(const pb::VolumeMetadata& metadata, std::string
 // A snapshot without labels can vanish at any time.
 bool has_labelled_snapshot(const pb::VolumeMetadata& metadata, SnapshotId snapshot);
 
+// kExists if the volume has `label`, or another one that OldFiles shows under the same name.
+Result<> check_name_is_unused(const pb::VolumeMetadata& metadata, std::string_view label);
+
 Result<> apply_label_changes(volume::Transaction& transaction, const LabelChanges& changes);
 // For a volume that gets another ID or incarnation, which its releases do not have.
 void remove_release_labels(volume::Transaction& transaction);

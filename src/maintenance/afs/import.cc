@@ -73,7 +73,7 @@ bool has_local_changes(const BaseVolume& contents) {
 bool has_user_snapshots(const pb::LocalVolume& volume) {
   for (const pb::Snapshot& snapshot : volume.snapshots()) {
     for (const std::string& label : snapshot.labels()) {
-      if (label.starts_with(kUserLabelPrefix)) return true;
+      if (label.starts_with(kUserLabelPrefix) || label.starts_with(kOwnerLabelPrefix)) return true;
     }
   }
   return false;

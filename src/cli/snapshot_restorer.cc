@@ -1,0 +1,320 @@
+#include "cli/snapshot_restorer.h"
+
+#include <sys/stat.h>
+
+#include "auth/acl_operations.h"
+#include "base/file_types.h"
+#include "cli/file_history.h"
+#include "proto/access.pb.h"
+#include "tree_copy/transfer.h"
+
+namespace cellfs::cli {
+namespace {
+
+using client::InodeAddress;
+using client::Status;
+
+constexpr size_t kConcurrentDirectories = 8;
+constexpr size_t kConcurrentFiles = 32;  // In each of them.
+constexpr size_t kConcurrentChunks = 4;  // Of each large file.
+constexpr char kDifferenceReason[] = "exists with other contents";
+
+pb::CreateFile::Request make_request(const client::EntryAddress& entry,
+                                     const pb::Attributes& source) {
+  // The copy belongs to the caller, so it must not run with the caller's rights.
+  const uint32_t kept_bits = source.type() == pb::FILE_TYPE_DIRECTORY ? ALLPERMS : ACCESSPERMS;
+  auto request = make_create_request(entry, source.type(), source.mode() & kept_bits);
+  request.set_target(source.target());
+  request.mutable_attributes()->set_modification_time_ns(source.modification_time_ns());
+  return request;
+}
+
+bool is_large(const Status& file) { return file.attributes.size() > kMaxIoBytes; }
+
+// Such an error concerns one entry, and the others can be restored.
+bool is_omission(const Error& error) {
+  return error.code == ErrorCode::kAccessDenied || error.code == ErrorCode::kExists ||
+         error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotPermitted;
+}
+
+// Returns the file's size if there is no further hole or data.
+Task<Result<uint64_t>> seek_file(FileContext& context, const Status& file, uint64_t start,
+                                 bool seeks_hole) {
+  pb::SeekFile::Request request;
+  request.set_inode(file.attributes.inode());
+  request.set_offset(start);
+  request.set_seeks_hole(seeks_hole);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await context.client.read<pb::SeekFile>(file.view, request, context.options));
+  co_return reply.has_offset() ? reply.offset() : file.attributes.size();
+}
+
+Task<Result<>> copy_chunk(FileContext& context, const Status& source, InodeAddress target,
+                          uint64_t offset, uint64_t end) {
+  CO_TRY_ASSIGN(
+      client::ReadResult chunk,
+      co_await context.client.read_file(source.view, source.get_inode(), offset,
+                                        std::min(kMaxIoBytes, end - offset), context.options));
+  pb::WriteFile::Request request;
+  request.set_inode(std::to_underlying(target.inode));
+  request.set_offset(offset);
+  request.set_data(std::move(chunk.data));
+  CO_TRY(co_await context.client.mutate<pb::WriteFile>(target.view, std::move(request),
+                                                       context.options));
+  co_return {};
+}
+
+}  // namespace
+
+template <typename Method>
+Task<Result<>> SnapshotRestorer::send_mutation(client::View view, Method::Request request) {
+  CO_TRY(co_await context_.client.mutate<Method>(view, std::move(request), context_.options));
+  co_return {};
+}
+
+Task<Result<InodeAddress>> SnapshotRestorer::restore_parent(Status source,
+                                                            client::EntryAddress target) {
+  std::vector<Item> items = {{std::move(source), std::move(target), {}}};
+  CO_TRY(co_await keep_private_modes(items));
+  CO_TRY_ASSIGN(const auto created, co_await create_directory(items.front()));
+  co_return created.first;
+}
+
+Task<Result<>> SnapshotRestorer::restore_tree(Status source, client::EntryAddress target,
+                                              Path path) {
+  CO_TRY(co_await restore_items({{std::move(source), std::move(target), std::move(path)}}));
+  while (!pending_directories_.empty()) {
+    const std::vector<Item> level = std::exchange(pending_directories_, {});
+    CO_TRY(co_await client::run_until_error(
+        level.size(), kConcurrentDirectories,
+        [&](size_t index) { return restore_entries(level[index]); }));
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotRestorer::restore_entries(Item directory) {
+  const auto restore_page = [&](const ListingPage& page) {
+    std::vector<Item> items;
+    for (const pb::DirectoryEntry& entry : page) {
+      const Status source{
+          directory.source.view, entry.status().attributes(), entry.status().rights(), {}};
+      items.push_back({source,
+                       {directory.target.directory, entry.name()},
+                       directory.path / entry.name(),
+                       directory.is_in_new_directory});
+    }
+    return restore_items(std::move(items));
+  };
+  CO_TRY(co_await visit_listing(context_, get_address(directory.source), restore_page));
+  if (!directory.is_in_new_directory) co_return {};
+  co_return co_await set_modification_time(directory.source, directory.target.directory);
+}
+
+Task<Result<>> SnapshotRestorer::restore_items(std::vector<Item> items) {
+  if (items.empty()) co_return {};
+  CO_TRY(co_await keep_private_modes(items));
+  const size_t small_count =
+      std::ranges::partition(items, std::not_fn(is_large), &Item::source).begin() - items.begin();
+  CO_TRY(co_await client::run_until_error(
+      small_count, kConcurrentFiles, [&](size_t index) { return restore_item(items[index]); }));
+  for (const Item& item : std::span(items).subspan(small_count))
+    CO_TRY(co_await restore_item(item));
+  co_return {};
+}
+
+Task<Result<>> SnapshotRestorer::keep_private_modes(std::vector<Item>& items) {
+  const client::View view = items.front().source.view;
+  pb::SelectPrivateInodes::Request request;
+  for (const Item& item : items) {
+    if (item.source.attributes.inode() != 0) request.add_inodes(item.source.attributes.inode());
+  }
+  const auto reply =
+      co_await context_.client.read<pb::SelectPrivateInodes>(view, request, context_.options);
+  if (!reply && reply.error().code == ErrorCode::kUnsupported) co_return {};  // Release 0.6.0.
+  CO_TRY(reply);
+  const std::set<uint64_t> private_inodes(reply->inodes().begin(), reply->inodes().end());
+  for (Item& item : items) {
+    pb::Attributes& attributes = item.source.attributes;
+    if (private_inodes.contains(attributes.inode()))
+      attributes.set_mode(attributes.mode() & S_IRWXU);
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotRestorer::restore_item(Item item) {
+  const pb::FileType type = item.source.attributes.type();
+  Result<> result;
+  if (!is_readable(item.source)) {
+    result = make_error(ErrorCode::kAccessDenied, "you cannot read it in the snapshot");
+  } else if (type != pb::FILE_TYPE_DIRECTORY) {
+    result = co_await restore_file(item);
+  } else if (const auto created = co_await create_directory(item)) {
+    pending_directories_.push_back({item.source, {created->first, ""}, item.path, created->second});
+  } else {
+    result = std::unexpected(created.error());
+  }
+  if (result || !is_omission(result.error())) co_return name_argument(result, item.path.native());
+  outcome_.omissions[item.path] = result.error().message;
+  co_return {};
+}
+
+Task<Result<std::pair<InodeAddress, bool>>> SnapshotRestorer::create_directory(const Item& item) {
+  if (item.target.name.empty()) co_return std::pair(item.target.directory, false);
+  const client::View view = item.target.directory.view;
+  auto request = make_request(item.target, item.source.attributes);
+  request.set_mode(pb::CREATE_MODE_OPEN);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await context_.client.mutate<pb::CreateFile>(view, request, context_.options));
+  const Status directory{view, reply.child().attributes(), reply.child().rights(), {}};
+  if (directory.attributes.type() != pb::FILE_TYPE_DIRECTORY)
+    co_return make_error(ErrorCode::kExists, "exists, and is no directory of this volume");
+  if (!reply.is_existing()) {
+    ++outcome_.file_count;
+    CO_TRY(co_await restrict_acl(item.source, directory));
+    CO_TRY(co_await copy_extended_attributes(item.source, get_address(directory)));
+  }
+  co_return std::pair(get_address(directory), !reply.is_existing());
+}
+
+// The directory admits only those who had access then and whom its parent admits now, and those who
+// administer that parent.
+Task<Result<>> SnapshotRestorer::restrict_acl(const Status& source, const Status& directory) {
+  if ((directory.rights & auth::kAdministerRight) == 0) co_return {};
+  const Directory target{get_address(directory), "."};
+  CO_TRY_ASSIGN(const pb::Acl former, co_await read_acl(context_, {get_address(source), "."}));
+  CO_TRY_ASSIGN(const pb::Acl inherited, co_await read_acl(context_, target));
+  auth::AclEntries administrators;
+  std::ranges::copy_if(auth::get_acl_entries(inherited), std::back_inserter(administrators),
+                       [](const auth::AclEntry& entry) {
+                         return !entry.is_negative && (entry.rights & auth::kAdministerRight) != 0;
+                       });
+  const pb::Acl acl =
+      auth::merge_acl(auth::intersect_acls(inherited, former), auth::make_acl(administrators));
+  if (auth::get_acl_entries(acl) == auth::get_acl_entries(inherited)) co_return {};
+  co_return co_await write_acl(context_, target, acl, /*replaces_all=*/true);
+}
+
+Task<Result<>> SnapshotRestorer::restore_file(Item item) {
+  std::optional<Status> replaced;
+  if (!item.is_in_new_directory) {
+    const auto existing = co_await get_entry_status(context_.client, item.target, context_.options);
+    if (!existing && existing.error().code != ErrorCode::kNotFound) CO_TRY(existing);
+    if (existing) replaced = *existing;
+  }
+  if (replaced) {
+    CO_TRY_ASSIGN(const bool is_same,
+                  co_await have_same_contents(context_, item.source, *replaced));
+    if (is_same) co_return {};
+    if (is_shown_as_directory(replaced->attributes.type()))
+      co_return make_error(ErrorCode::kExists, "exists as a directory");
+    if (!overwrites_) co_return make_error(ErrorCode::kExists, kDifferenceReason);
+    if (auth::is_private_file(replaced->attributes))
+      item.source.attributes.set_mode(item.source.attributes.mode() & S_IRWXU);
+  }
+  const Result<> written = co_await write_file(item, replaced);
+  if (!written &&
+      (written.error().code == ErrorCode::kExists || written.error().code == ErrorCode::kConflict))
+    co_return make_error(ErrorCode::kConflict, "was written during the restore");
+  CO_TRY(written);
+  ++outcome_.file_count;
+  outcome_.byte_count += item.source.attributes.size();
+  co_return {};
+}
+
+// A large file has no name until it is whole, so a killed restore leaves nothing of it.
+Task<Result<>> SnapshotRestorer::write_file(const Item& item,
+                                            const std::optional<Status>& replaced) {
+  const client::View view = item.target.directory.view;
+  const Status& source = item.source;
+  const client::EntryAddress temporary{item.target.directory, client::make_temporary_name()};
+  const client::EntryAddress& first_name = replaced ? temporary : item.target;
+  auto request = make_request(is_large(source) ? temporary : first_name, source.attributes);
+  if (is_large(source)) {
+    request.set_mode(pb::CREATE_MODE_UNNAMED);
+    request.mutable_attributes()->set_size(source.attributes.size());
+  } else if (source.attributes.type() == pb::FILE_TYPE_REGULAR) {
+    CO_TRY_ASSIGN(client::ReadResult contents,
+                  co_await context_.client.read_file(source.view, source.get_inode(), 0,
+                                                     kMaxIoBytes, context_.options));
+    request.set_data(std::move(contents.data));
+  }
+  CO_TRY_ASSIGN(const auto reply, co_await context_.client.mutate<pb::CreateFile>(
+                                      view, std::move(request), context_.options));
+  const InodeAddress file{view, InodeId{reply.child().attributes().inode()}};
+  client::OpenFile hold;
+  Result<> result;
+  if (is_large(source)) {
+    hold = context_.client.open_created_file(view, reply);
+    result = co_await copy_data(source, file);
+  }
+  if (result && source.attributes.type() == pb::FILE_TYPE_REGULAR)
+    result = co_await copy_extended_attributes(source, file);
+  if (result && hold) {
+    pb::LinkFile::Request link;
+    link.set_inode(std::to_underlying(file.inode));
+    link.set_directory(std::to_underlying(first_name.directory.inode));
+    link.set_name(first_name.name);
+    result = co_await send_mutation<pb::LinkFile>(view, link);
+  }
+  hold.reset();
+  if (result && replaced) result = co_await replace_entry(temporary, item, *replaced);
+  if (!result && replaced) {
+    std::ignore = co_await remove_entry(context_.client, temporary, source.attributes.type(),
+                                        {Clock::now() + 5s});
+  }
+  if (!result && is_large(source)) co_await client::release_unnamed_file(context_.client, file);
+  co_return result;
+}
+
+Task<Result<>> SnapshotRestorer::replace_entry(client::EntryAddress temporary, const Item& item,
+                                               const Status& replaced) {
+  pb::RenameFile::Request request;
+  request.set_source_directory(std::to_underlying(temporary.directory.inode));
+  request.set_source_name(temporary.name);
+  request.set_target_directory(request.source_directory());
+  request.set_target_name(item.target.name);
+  request.set_expected_target_inode(replaced.attributes.inode());
+  request.set_expected_target_data_version(replaced.attributes.data_version());
+  return send_mutation<pb::RenameFile>(temporary.directory.view, std::move(request));
+}
+
+// Skips holes.
+Task<Result<>> SnapshotRestorer::copy_data(const Status& source, InodeAddress target) {
+  for (uint64_t end = 0; end < source.attributes.size();) {
+    CO_TRY_ASSIGN(const uint64_t start,
+                  co_await seek_file(context_, source, end, /*seeks_hole=*/false));
+    if (start >= source.attributes.size()) break;
+    CO_TRY_ASSIGN(end, co_await seek_file(context_, source, start, /*seeks_hole=*/true));
+    CO_TRY(co_await client::run_until_error(
+        (end - start + kMaxIoBytes - 1) / kMaxIoBytes, kConcurrentChunks, [&](size_t index) {
+          return copy_chunk(context_, source, target, start + index * kMaxIoBytes, end);
+        }));
+  }
+  co_return co_await set_modification_time(source, target);
+}
+
+Task<Result<>> SnapshotRestorer::copy_extended_attributes(const Status& source,
+                                                          InodeAddress target) {
+  pb::GetExtendedAttributes::Request query;
+  query.set_inode(source.attributes.inode());
+  const auto reply = co_await context_.client.read<pb::GetExtendedAttributes>(source.view, query,
+                                                                              context_.options);
+  CO_TRY(reply);
+  for (const pb::ExtendedAttribute& attribute : reply->attributes()) {
+    pb::SetExtendedAttribute::Request request;
+    request.set_inode(std::to_underlying(target.inode));
+    request.set_name(attribute.name());
+    request.set_value(attribute.value());
+    CO_TRY(co_await send_mutation<pb::SetExtendedAttribute>(target.view, std::move(request)));
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotRestorer::set_modification_time(const Status& source, InodeAddress target) {
+  pb::SetAttributes::Request request;
+  request.set_inode(std::to_underlying(target.inode));
+  request.mutable_changes()->set_modification_time_ns(source.attributes.modification_time_ns());
+  return send_mutation<pb::SetAttributes>(target.view, std::move(request));
+}
+
+}  // namespace cellfs::cli

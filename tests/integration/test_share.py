@@ -1,0 +1,204 @@
+"""cellfs share, unshare and shares."""
+
+import os
+
+import pytest
+
+from support.cell import wait_until
+from support.colleagues import can_read, create_colleagues, list_acl
+
+PAPER = "user.ada:/work/paper"
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(location_servers=1)
+
+
+@pytest.fixture
+def users(cell):
+    ada, ben, cleo = create_colleagues(cell, "ada", "ben", "cleo")
+    for path in "work/paper/figures/plot", "work/letters/offer", "diary":
+        ada.write_file(f"user.ada:/{path}", path.encode())
+    return ada, ben, cleo
+
+
+def is_readable(path):
+    try:
+        return bool(path.read_bytes())
+    except (PermissionError, FileNotFoundError):
+        return False
+
+
+def test_share_opens_one_tree_and_lists_what_stays_closed(cell, users, start_mount):
+    ada, ben, cleo = users
+    home = start_mount(cell, token_file=ada.token).path / "users/ada"
+    (home / "work/paper/keys").mkdir(mode=0o700)
+    (home / "work/paper/keys/key").write_text("key")
+    (home / "work/paper/figures/review").write_text("review")
+    (home / "work/paper/figures/review").chmod(0o600)
+    cell.run("volume", "create", "data", "--owner", "ada")
+    ada.write_file("data:/table", b"table")
+    ada.run("mountpoint", "create", f"{PAPER}/data", "data")
+
+    result = ada.run_json("share", home / "work/paper", "ben", "write")
+    assert result["path"] == "/cell/users/ada/work/paper"
+    assert {row["path"]: row["reason"] for row in result["closed"]} == {
+        "data": "another volume", "figures/review": "private mode 0600",
+        "keys": "private mode 0700"}
+    assert ada.run_json("shares") == [
+        {"path": "/cell/users/ada/work/paper", "principal": "ben", "access": "write"}]
+
+    visited_home = start_mount(cell, token_file=ben.token).path / "users/ada"
+    paper = visited_home / "work/paper"
+    assert (paper / "figures/plot").read_text() == "work/paper/figures/plot"
+    (paper / "figures/new").mkdir()
+    (paper / "figures/new/text").write_text("text")
+    (paper / "figures/plot").rename(paper / "plot")
+    (paper / "figures").rename(paper / "images")
+    assert (home / "work/paper/images/new/text").read_text() == "text"
+    for name in "keys/key", "images/review", "data/table", "../letters/offer", "../../diary":
+        assert not is_readable(paper / name), name
+    for path in visited_home, visited_home / "work":
+        with pytest.raises(PermissionError):
+            os.listdir(path)
+    assert not can_read(cleo, f"{PAPER}/plot")
+    assert b"right 'a'" in ben.run("share", PAPER, "cleo", "read", status=1).stderr
+
+    ada.run("share", PAPER, "ben", "read")
+    with pytest.raises(PermissionError):
+        (paper / "images/new/text").write_text("late")
+
+
+def test_access_follows_renames_at_once(cell, users, start_mount):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "write")
+    work = start_mount(cell, "user.ada", token_file=ada.token).path / "work"
+    visited_work = start_mount(cell, "user.ada", token_file=ben.token).path / "work"
+    (work / "letters").rename(work / "paper/letters")
+    (visited_work / "paper/letters/reply").write_text("reply")
+
+    # Both directories then admit ben, but to different rights.
+    (work / "archive").mkdir()
+    ada.run("share", work / "archive", "ben", "read")
+    assert os.access(visited_work / "paper/letters/offer", os.W_OK)
+    with open(visited_work / "paper/letters/offer", "rb", buffering=0) as offer:
+        assert offer.read()
+        (work / "paper/letters").rename(work / "archive/letters")
+        assert not os.access(visited_work / "archive/letters/offer", os.W_OK)
+        # ben can pass through `work`, so a copied entry would still admit him there.
+        (work / "archive/letters").rename(work / "letters")
+        with pytest.raises(PermissionError):
+            os.pread(offer.fileno(), 10, 0)
+    (work / "paper/later").mkdir()
+    (work / "paper/later/draft").write_text("draft")
+    (work / "paper/later").rename(work / "later")
+    assert not can_read(ben, "user.ada:/work/later/draft")
+
+
+def test_unshare_ends_all_access_and_only_its_own_passage(cell, users):
+    ada, ben, _ = users
+    original_acl = list_acl(ada, "user.ada:/")
+    ada.run("share", PAPER, "ben", "write")
+    ada.run("share", f"{PAPER}/figures", "ben", "read")
+    ada.run("share", "user.ada:/work/letters", "ben", "read")
+    ben.write_file(f"{PAPER}/own/notes", b"notes")
+    ada.run("acl", "set", f"{PAPER}/own", "ben", "write")
+    cell.run("volume", "snapshot", "user.ada")
+    assert can_read(ben, "user.ada.backup:/work/paper/figures/plot")
+
+    ada.run("unshare", PAPER, "ben")
+    for path in "figures/plot", "own/notes":
+        assert not can_read(ben, f"{PAPER}/{path}")
+        assert not can_read(ben, f"user.ada.backup:/work/paper/{path}")
+    rows = ada.run_json("acl", "show", "--recursive", PAPER)
+    assert {row["principal"] for row in rows if row["effect"] == "allow"} == {"ada"}
+    assert can_read(ben, "user.ada:/work/letters/offer")
+    ada.run("unshare", "user.ada:/work/letters", "ben")
+    assert list_acl(ada, "user.ada:/") == original_acl
+    assert ada.run_json("shares") == []
+
+
+def test_part_of_a_share_can_be_closed(users):
+    ada, ben, cleo = users
+    ada.run("group", "create", "ada:team")
+    ada.run("group", "add", "ada:team", "cleo")
+    ada.run("share", "user.ada:/work", "ben", "write")
+    ada.run("share", "user.ada:/work", "ada:team", "read")
+    assert ("ben", "rlidwks", "allow") in list_acl(ada, PAPER)
+    wait_until(lambda: can_read(cleo, "user.ada:/work/letters/offer"))
+
+    ada.run("unshare", "user.ada:/work/letters", "ben")
+    assert not can_read(ben, "user.ada:/work/letters/offer")
+    assert b"member of ada:team" in ada.run("unshare", "user.ada:/work/letters", "cleo").stderr
+    ada.run("acl", "set", "--recursive", PAPER, "ben", "read")
+    assert can_read(ben, f"{PAPER}/figures/plot")
+    ben.write_file(f"{PAPER}/figures/plot", b"", status=1)
+    closed = ada.run_json("share", "user.ada:/work", "ben", "write")["closed"]
+    assert [row["path"] for row in closed] == ["letters", "paper"]
+
+    ada.run("file", "mkdir", "user.ada:/work/letters/later")
+    ada.run("share", "user.ada:/work/letters", "ben", "write")
+    ben.write_file("user.ada:/work/letters/later/reply", b"reply")
+    ada.run("acl", "copy", "user.ada:/", "user.ada:/work/letters")
+    assert not can_read(cleo, "user.ada:/work/letters/offer")
+
+
+def test_colleague_cannot_widen_access_by_a_rename(users):
+    ada, ben, cleo = users
+    ada.run("file", "mkdir", f"{PAPER}/public")
+    ada.run("share", PAPER, "ben", "write")
+    ada.run("share", f"{PAPER}/public", "cleo", "read")
+    for name in "figures", "figures/plot":
+        result = ben.run("file", "mv", f"{PAPER}/{name}", f"{PAPER}/public/leak", status=1)
+        assert b"would widen access" in result.stderr
+    ben.run("file", "mv", f"{PAPER}/figures/plot", f"{PAPER}/plot")
+    assert not can_read(cleo, f"{PAPER}/plot")
+
+
+def test_share_does_not_open_a_drop_box(users):
+    ada, ben, cleo = users
+    ada.run("group", "create", "ada:class")
+    ada.run("group", "add", "ada:class", "ben", "cleo")
+    ada.run("drop-box", "open", "user.ada:/course/sheet", "ada:class")
+    ada.run("file", "mkdir", "user.ada:/course/inbox")
+    ada.run("acl", "set", "user.ada:/course/inbox", "ada:class", "li")
+    ada.run("share", "user.ada:/course", "ada:class", "read")
+    ada.write_file("user.ada:/course/notes/first", b"notes")
+    wait_until(lambda: can_read(cleo, "user.ada:/course/notes/first"))
+    for path in "sheet/ben/answer", "inbox/answer":
+        ben.write_file(f"user.ada:/course/{path}", b"answer")
+        assert not can_read(cleo, f"user.ada:/course/{path}")
+    ada.run("drop-box", "open", "--read-only", "user.ada:/course/sheet", "ada:class")
+    assert not can_read(cleo, "user.ada:/course/sheet/ben/answer")
+
+
+def test_volume_restore_revives_no_share(cell, users, tmp_path):
+    ada, ben, cleo = users
+    for name in "kept/file", "moved", "deleted/file":
+        ada.write_file(f"{PAPER}/{name}", b"text")
+    ada.run("share", PAPER, "ben", "read")
+    ada.run("share", PAPER, "cleo", "read")
+    cell.run("volume", "dump", "user.ada", "--output", tmp_path / "dump")
+    ada.run("unshare", PAPER, "cleo")
+    for name in "figures", "moved":
+        ada.run("file", "mv", f"{PAPER}/{name}", f"user.ada:/work/{name}")
+    ada.run("file", "rm", "--recursive", f"{PAPER}/deleted")
+    cell.run("volume", "restore", "user.ada", "--input", tmp_path / "dump")
+
+    names = ["kept/file", "deleted/file", "moved", "figures/plot"]
+    assert [can_read(ada, f"{PAPER}/{name}") for name in names] == [True] * 4
+    assert [can_read(ben, f"{PAPER}/{name}") for name in names] == [True, True, False, False]
+    assert not can_read(cleo, f"{PAPER}/kept/file")
+
+
+def test_bad_arguments_change_nothing(users):
+    ada, _, _ = users
+    for arguments, message in [((PAPER, "ben", "all"), b"expected read or write"),
+                               ((PAPER, "nobody", "read"), b"no such user or group"),
+                               ((PAPER, "ada", "read"), b"administers"),
+                               (("user.ada:/diary", "ben", "read"), b"not a directory")]:
+        assert message in ada.run("share", *arguments, status=1).stderr
+    assert b"administers" in ada.run("unshare", PAPER, "ada", status=1).stderr
+    rows = ada.run_json("acl", "show", "--recursive", "user.ada:/")
+    assert {row["principal"] for row in rows} == {"ada"}
