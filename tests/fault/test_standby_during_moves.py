@@ -19,6 +19,8 @@ from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
                              show_volume, wait_for_jobs, wait_for_standby)
 
+CATCH_UP_TIMEOUT_S = 3
+
 
 @pytest.fixture
 def cell(start_cell):
@@ -309,6 +311,17 @@ def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
     with firewall.drop_packets("file-0"):
         cell.run("volume", "move", name, "file-1")
         assert "named" in list_snapshot_names(cell, name)
+
+
+def test_write_after_a_handover_waits_for_the_former_primary(client_network, cell):
+    firewall = NodeFirewall(cell, "file-1")
+    name = create_volume_with_standby(cell, "file-0", "file-1")
+    with firewall.drop_packets("file-0"):  # Holds the catch-up until it times out.
+        start_time = time.monotonic()
+        cell.run("volume", "move", name, "file-1")
+        cell.write_file(f"{name}:/file", b"contents")
+        assert time.monotonic() - start_time >= CATCH_UP_TIMEOUT_S
+    assert wait_for_standby(cell, name)["server"] == "file-1"
 
 
 @pytest.mark.known_issue("the former primary is out of sync until it has caught up")

@@ -49,20 +49,6 @@ Task<> confirm_entries(LocationLink& location) {
   co_await location.confirm_entries_since(Clock::now());
 }
 
-// An eviction must neither fail nor wait, so this does nothing where a snapshot could.
-Result<> take_eviction_snapshot(volume::Transaction& transaction) {
-  const pb::VolumeMetadata& metadata = transaction.get_metadata();
-  const auto& snapshots = metadata.snapshots();
-  if (metadata.has_lost_metadata() || metadata.has_staging() ||
-      !metadata.erasing_inodes().empty() || snapshots.empty() ||
-      snapshots.size() >= volume::kMaxSnapshotCount ||
-      snapshots.rbegin()->volume_version() == transaction.get_usage().version) {
-    return {};
-  }
-  TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
-  return transaction.set_label(kEvictionLabel, SnapshotId{pin->id()});
-}
-
 }  // namespace
 
 void ControllerHost::start_action(ControlledVolume& volume, const Action& action) {
@@ -111,6 +97,10 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
       return copies_.detach_copy(local.id);
     case ActionKind::kEndInheritedLeases:
       return context_.files.end_inherited_leases(local.id);
+    case ActionKind::kHoldAcknowledgements:
+      return context_.files.begin_catch_up(local.id);
+    case ActionKind::kReleaseAcknowledgements:
+      return context_.files.end_catch_up(local.id);
     default:
       spawn_task(run_action(volume, action), [this, &volume, action](Result<PeerReply> result) {
         if (std::string text = describe_outcome(volume.local, action, result); !text.empty()) {
@@ -272,7 +262,7 @@ Task<Result<>> ControllerHost::unpair_copy(ControlledVolume& volume, bool is_out
     result =
         co_await context_.volumes.commit(local.read_write, [=](volume::Transaction& transaction) {
           mark_unpaired(transaction);
-          return is_outage ? take_eviction_snapshot(transaction) : Result<>();
+          return is_outage ? take_optional_snapshot(transaction, kEvictionLabel) : Result<>();
         });
     eviction_count_ += result.has_value();
   }

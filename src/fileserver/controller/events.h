@@ -91,6 +91,8 @@ enum class ActionKind {
   kRevokeLease,
   kDetachStandby,
   kEndInheritedLeases,
+  kHoldAcknowledgements,
+  kReleaseAcknowledgements,
   // Lane::kRole.
   kPair,
   kUnpair,  // Detaches the mirror, and serves alone.

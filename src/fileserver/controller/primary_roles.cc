@@ -106,6 +106,31 @@ Action VolumeController::Transition::make_unpairing() const {
           .is_outage = is_paired() && entry_.has_standby() && !entry_.has_job()};
 }
 
+// Follows the start of the action after which this copy serves alone. Only the first such action of
+// a planned term counts, because a later one ends a catch-up that has failed.
+void VolumeController::Transition::begin_planned_catch_up() {
+  const uint64_t term = entry_.standby_term();
+  if (entry_.planned_term() != term || std::exchange(controller_.planned_term_, term) == term)
+    return;
+  controller_.catch_up_deadline_ = now_ + kPlannedCatchUpTimeout;
+  // An unpairing completes at once the commits that were waiting for the former standby.
+  decision_.actions.insert(decision_.actions.end() - 1,
+                           {.kind = ActionKind::kHoldAcknowledgements});
+}
+
+void VolumeController::Transition::review_planned_catch_up() {
+  std::optional<TimePoint>& deadline = controller_.catch_up_deadline_;
+  if (!deadline) return;
+  const Pairing* const pairing = find_pairing();
+  const bool has_caught_up = pairing && pairing->term == controller_.planned_term_ &&
+                             observation_.mirror == MirrorStatus::kInSync;
+  const bool is_abandoned = entry_.standby_term() != controller_.planned_term_ ||
+                            (observation_.read_write && !allows_standby());
+  if (!has_caught_up && !is_abandoned && now_ < *deadline) return wake_at(*deadline);
+  deadline.reset();
+  emit(ActionKind::kReleaseAcknowledgements);
+}
+
 void VolumeController::Transition::run_transfer() {
   std::optional<Action> transfer = plan_transfer();
   LaneState& lane = get_lane(Lane::kTransfer);

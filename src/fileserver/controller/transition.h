@@ -51,6 +51,8 @@ class VolumeController::Transition {
   Action plan_comparison(const Pairing& pairing, Action if_current, Action if_behind) const;
   Action make_comparison(uint64_t term) const;
   Action make_unpairing() const;
+  void begin_planned_catch_up();
+  void review_planned_catch_up();
   void run_transfer();
   std::optional<Action> plan_transfer();
   void advance_base(Primary& primary);

@@ -42,6 +42,7 @@ Decision VolumeController::Transition::run(const Event& event) && {
     run_role();
     run_transfer();
   }
+  review_planned_catch_up();
   run_job(Lane::kJob, observation_.job_step, controller_.job_confirmation_);
   run_job(Lane::kReplica, observation_.replica_step, controller_.replica_confirmation_);
   return std::move(decision_);
@@ -167,6 +168,7 @@ void VolumeController::Transition::run_role() {
     return emit(ActionKind::kAwaitEntrySave);
   const bool is_outage = action.is_outage;
   if (!try_start(Lane::kRole, std::move(action))) return;
+  if (kind == ActionKind::kActivate || kind == ActionKind::kUnpair) begin_planned_catch_up();
   if (is_outage) controller_.fill_history_.record_eviction(now_);
   if (kind == ActionKind::kPair) {
     Pairing pairing{.term = filling->term, .is_own = true, .peer_store = filling->peer_store};

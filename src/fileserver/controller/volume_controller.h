@@ -59,6 +59,10 @@ class VolumeController {
   std::string transfer_server_;  // Of the running transfer. Empty once that is cancelled.
   // The term whose client leases the read-write copy has inherited at its promotion, or 0.
   uint64_t inherited_term_ = 0;
+  // The last planned term in which this copy began to serve alone, and until when acknowledgements
+  // wait for its standby.
+  uint64_t planned_term_ = 0;
+  std::optional<TimePoint> catch_up_deadline_;
   bool has_requested_permit_ = false;
 };
 

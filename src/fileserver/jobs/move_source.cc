@@ -130,11 +130,13 @@ class MoveSender {
     while (!co_await context_.standbys->confirm_majority(start_time)) {
       if (!local_.is_job_active(entry_.job().id())) co_return {};
     }
-    // This commit waits for the standby, and so gets one evicted that has just failed.
+    // This commit waits for the standby, and so gets one evicted that has just failed. Its snapshot
+    // shortens this copy's catch-up, for which writers wait. A next standby needs the older base.
+    const bool advances_base = local_.entry && local_.entry->next_standby_server().empty();
     CO_TRY(co_await run_until_cancelled(
-        context_.volumes.commit(copy_, [](volume::Transaction& transaction) {
+        context_.volumes.commit(copy_, [advances_base](volume::Transaction& transaction) {
           transaction.raise_epoch(transaction.get_metadata().epoch() + 1);
-          return Result<>{};
+          return advances_base ? take_optional_snapshot(transaction, kStandbyLabel) : Result<>();
         })));
     if (local_.entry && is_switchover(*local_.entry))
       std::ignore = co_await impose_demand(JobDemand::kSwitchover);

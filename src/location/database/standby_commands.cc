@@ -33,6 +33,16 @@ bool may_be_superseded(const Transaction& transaction, const pb::VolumeEntry& en
          entry.standby_term() < transaction.database.counters.vouch_generation();
 }
 
+// Whether the applied `change` leaves a second current copy on a server that keeps running.
+bool is_planned_change(const Transaction& transaction, const pb::VolumeEntry& entry,
+                       pb::StandbyChange change) {
+  const std::string& standby = entry.standby().server();
+  return change == pb::STANDBY_CHANGE_SWITCH ||
+         (change == pb::STANDBY_CHANGE_PROMOTE && is_job_target(entry) &&
+          transaction.command.user_name() == standby &&
+          !transaction.database.get_server(standby).is_stopping());
+}
+
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
@@ -52,6 +62,8 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
     entry.set_incarnation(entry.incarnation() + 1);
   }
   apply_proposal(entry, proposal, database.allocate_generation());
+  if (transaction.has_rule_version(7) && is_planned_change(transaction, entry, proposal.change()))
+    entry.set_planned_term(entry.standby_term());
   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
     for (auto& [name, server] : database.servers) {
       if (name == entry.server()) merge_store(server, proposal.primary_store());

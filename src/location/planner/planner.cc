@@ -62,6 +62,7 @@ class Round {
   struct Work {
     size_t fill_count = 0;  // That the server sends.
     size_t handover_count = 0;
+    size_t incoming_handover_count = 0;
     size_t relief_count = 0;  // Standbys that are leaving its full partitions.
   };
 
@@ -83,6 +84,8 @@ class Round {
     const Assessment& assessment = volume.assessment;
     if (assessment.has_handover && volume.primary_index != kNoServerIndex)
       ++work_[volume.primary_index].handover_count;
+    if (assessment.has_handover && volume.standby_index != kNoServerIndex)
+      ++work_[volume.standby_index].incoming_handover_count;
     const bool has_next = assessment.has_next_standby;
     const ServerView& target =
         cell_.get_server(has_next ? volume.next_standby_index : volume.standby_index);
@@ -127,6 +130,12 @@ class Round {
         !history_.may_hand_over(volume.id, primary.name, now_)) {
       return;
     }
+    Work& target = work_[volume.standby_index];
+    if (!assessment.has_stopping_primary &&
+        target.fill_count + target.incoming_handover_count >= kMaxFillCountAfterHandover) {
+      return;
+    }
+    ++target.incoming_handover_count;
     ++work_[primary.index].handover_count;
     add_step(volume, pb::PLAN_STEP_KIND_HAND_OVER, primary.name);
   }

@@ -20,6 +20,9 @@ inline constexpr size_t kMaxElectiveFillCount = 128;
 // The handovers in progress on one server.
 inline constexpr size_t kMaxStopHandoverCount = 1000;
 inline constexpr size_t kMaxElectiveHandoverCount = 128;
+// Writers wait for the catch-up after an elective handover, so the new primary must not have more
+// fills than this, including those that its incoming handovers will need.
+inline constexpr size_t kMaxFillCountAfterHandover = 256;
 
 struct Plan {
   std::vector<pb::PlanStep> steps;  // The most urgent first, and at most one for each volume.

@@ -66,6 +66,45 @@ TEST_F(VolumeControllerTest, NextStandbyIsFilledBeforeTheSwitch) {
   EXPECT_EQ(decision_.actions[0].proposal.next_standby_server(), "d");
 }
 
+class PlannedCatchUpTest : public VolumeControllerTest {
+ protected:
+  // Ends while the copy serves alone and fills the new standby.
+  void SetUp() override {
+    become_primary();
+    entry_.set_standby_term(5);
+    entry_.set_planned_term(5);
+    entry_.mutable_standby()->set_server("c");
+    entry_.mutable_standby()->set_is_in_sync(false);
+    ASSERT_EQ(step(), (Kinds{kHoldAcknowledgements, kUnpair}));
+    observation_.read_write->paired_term = 0;
+    observation_.mirror = MirrorStatus::kNone;
+    ASSERT_EQ(end_action(Lane::kRole), (Kinds{kRequestFillPermit, kFill}));
+  }
+};
+
+TEST_F(PlannedCatchUpTest, AcknowledgementsWaitUntilTheStandbyHasEveryCommit) {
+  observation_.mirror = MirrorStatus::kCatchingUp;
+  EXPECT_EQ(end_action(Lane::kTransfer), (Kinds{kPair, kReleaseFillPermit}));
+  observation_.read_write->paired_term = 5;
+  EXPECT_EQ(end_action(Lane::kRole), Kinds{kRegisterPairing});
+  EXPECT_EQ(step(PairingRegistered{5}), Kinds{kStartShipping});
+  observation_.mirror = MirrorStatus::kInSync;
+  EXPECT_EQ(step(), (Kinds{kPropose, kReleaseAcknowledgements}));
+}
+
+TEST_F(PlannedCatchUpTest, SlowStandbyDelaysAcknowledgementsOnlyOnce) {
+  EXPECT_EQ(decision_.wake_time, observation_.now + kPlannedCatchUpTimeout);
+  observation_.now = decision_.wake_time;
+  EXPECT_EQ(step(), Kinds{kReleaseAcknowledgements});
+  observation_.mirror = MirrorStatus::kFailed;
+  EXPECT_EQ(end_action(Lane::kTransfer), (Kinds{kUnpair, kReleaseFillPermit}));
+}
+
+TEST_F(PlannedCatchUpTest, NothingWaitsForAStandbyThatStops) {
+  observation_.is_peer_stopping = true;
+  EXPECT_EQ(step(), (Kinds{kCancelTransfer, kReleaseAcknowledgements}));
+}
+
 TEST_F(VolumeControllerTest, EvictionWaitsForNoTransferOrJob) {
   become_primary();
   entry_.set_next_standby_server("c");

@@ -97,6 +97,25 @@ TEST_F(PlanCommandTest, SwitchNeedsTheCurrentNextStandbyAndRetainsTheOldCopy) {
   EXPECT_EQ(get_entry(1).standby().server(), "c1");
   EXPECT_FALSE(get_entry(1).standby().is_in_sync());
   EXPECT_EQ(get_entry(1).former_standby().server(), "b1");
+  EXPECT_EQ(get_entry(1).planned_term(), get_entry(1).standby_term());
+}
+
+TEST_F(PlanCommandTest, HandoverBeginsAPlannedTermUnlessTheFormerPrimaryStops) {
+  const auto is_planned = [&] {
+    return get_entry(1).planned_term() == get_entry(1).standby_term();
+  };
+  propose_change("PROMOTE");
+  EXPECT_FALSE(is_planned());
+  synchronize_standby(/*store_id=*/1);
+  apply_step("HAND_OVER");
+  propose_change("PROMOTE");
+  EXPECT_TRUE(is_planned());
+  synchronize_standby(/*store_id=*/3);
+  get_value(write<pb::RegisterServer>("server {name: 'a1' is_stopping: true}", make_server("a1")));
+  apply_step("HAND_OVER");
+  ASSERT_TRUE(get_entry(1).has_job());
+  propose_change("PROMOTE");
+  EXPECT_FALSE(is_planned());
 }
 
 TEST_F(PlanCommandTest, StandbyOfASilentPrimaryStays) {
