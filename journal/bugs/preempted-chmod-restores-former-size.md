@@ -7,6 +7,6 @@
 - **Fix:** after those 100 ms, the mount waits up to 1 s more while `/proc` shows that thread as preempted. The limit keeps a starved local thread from blocking other machines' writers.
   The reply to CREATE, and a file that is opened after the reply, still have only the 100 ms.
 - **Test:** `test_mount_growing_files.py::test_preempted_local_change_keeps_the_size_of_remote_appends`. Without the fix, each case failed in 5 of 6 runs.
-- **Still open:** in 1 of 60 runs of 10 s with the fix and a starved `chmod`, `sendfile` returned a zero for a byte that it had returned before, while the kernel's size was correct.
+- **[Fixed later](late-reply-zeroes-appended-bytes.md):** in 1 of 60 runs of 10 s with the fix and a starved `chmod`, `sendfile` returned a zero for a byte that it had returned before, while the kernel's size was correct.
   The probable cause, unconfirmed: a thread applies the larger size in a LOOKUP reply, and is preempted before `truncate_pagecache`, which then zeroes the bytes of a later append.
   Raising the size before that reply would avoid the call, but would delay lookups. The first test now treats a temporary leading zero as an expected failure. An empty result still fails.

@@ -12,8 +12,10 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "client/cache_cipher.h"
 #include "client/cached_contents.h"
+#include "client/waiter.h"
 
 namespace cellfs::client {
 namespace {
@@ -193,6 +195,45 @@ class SegmentCache : public DiskCache {
                  std::move(buffer));
   }
 
+  bool has_metadata(const View& view, std::string_view name) const override {
+    return blocks_.contains(make_metadata_key(view, name).low64);
+  }
+
+  Task<std::optional<std::string>> load_metadata(View view, std::string name,
+                                                 CallOptions options) override {
+    const BlockKey key = make_metadata_key(view, name);
+    const auto known = blocks_.find(key.low64);
+    if (known == blocks_.end()) co_return std::nullopt;
+    const CipherPointer cipher = cipher_;
+    const auto buffer = std::make_shared<std::string>();
+    SharedResult done;
+    readers_.post([this, buffer, done, block = StoredBlock{key, nullptr, known->second}]() mutable {
+      *buffer = read_blocks({block});
+      loop_.post([done = std::move(done)] { done.set_result({}); });
+    });
+    if (!co_await done.wait(loop_, options)) co_return std::nullopt;
+    std::string& data = *buffer;
+    CacheCipher::Bytes nonce;
+    if (data.size() < nonce.size()) {
+      blocks_.erase(key.low64);
+      co_return std::nullopt;
+    }
+    if (needs_block(key)) store_metadata_block(key, data);
+    std::memcpy(nonce.data(), data.data(), nonce.size());
+    data.erase(0, nonce.size());
+    cipher->transform_data(nonce, data);
+    co_return std::move(data);
+  }
+
+  // A name gets several values, so each has a random nonce. The checksum is that of the ciphertext.
+  void store_metadata(const View& view, std::string_view name, std::string_view value) override {
+    const std::array nonce = {generate_random_id(), generate_random_id()};
+    std::string data = std::string(as_bytes(nonce)).append(value);
+    cipher_->transform_data(std::bit_cast<CacheCipher::Bytes>(nonce),
+                            std::span(data).subspan(sizeof(nonce)));
+    store_metadata_block(make_metadata_key(view, name), std::move(data));
+  }
+
  private:
   struct Segment {
     uint64_t charged_bytes = 0;
@@ -217,6 +258,20 @@ class SegmentCache : public DiskCache {
     BlockKey key = XXH3_128bits_withSeed(fields.data(), sizeof(fields), records_.get_cell_seed());
     if (cipher) key.low64 = make_private_key(key.low64, *cipher);
     return key;
+  }
+
+  BlockKey make_metadata_key(const View& view, std::string_view name) const {
+    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view),
+                               static_cast<uint64_t>(view.kind), cipher_->get_key_id()};
+    const std::string text = std::string(as_bytes(fields)).append(name);
+    return XXH3_128bits_withSeed(text.data(), text.size(), records_.get_cell_seed());
+  }
+
+  void store_metadata_block(BlockKey key, std::string data) {
+    if (data.size() > kBlockBytes || queued_bytes_ > kMaxQueuedBytes) return;
+    store_block(key, nullptr, make_shared_slice(std::move(data)));
+    submit_batch();
+    evict_segments();
   }
 
   std::optional<StoredBlock> find_block(const View& view, const pb::Attributes& file,

@@ -1,7 +1,9 @@
-// File data and minimum releases on the local disk. See docs/internals/formats/client-cache.md.
+// File data, metadata and minimum releases on the local disk.
+// See docs/internals/formats/client-cache.md.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -33,6 +35,14 @@ class DiskCache {
   // `buffer` is null, or equals `data` and saves a copy of it.
   virtual void store_data(const View& view, const pb::FileStatus& file, uint64_t offset,
                           std::string_view data, SharedBuffer buffer) = 0;
+
+  // Values of up to about kBlockBytes, by the view's volume, kind and incarnation and by `name`.
+  // They are always private. After a crash, a replaced value can return. A load is a miss
+  // once `options` end it.
+  virtual bool has_metadata(const View& view, std::string_view name) const = 0;
+  virtual Task<std::optional<std::string>> load_metadata(View view, std::string name,
+                                                         CallOptions options) = 0;
+  virtual void store_metadata(const View& view, std::string_view name, std::string_view value) = 0;
 };
 
 // Creates `directory` with mode 0700 if it is missing. kLocked if another process uses it. See

@@ -35,7 +35,11 @@ struct CachedInode
 
   // Access patterns, for prefetching.
   bool has_unread_prefetch = false;  // Its data was requested together with a sibling's.
+  bool has_unread_rest = false;      // Its data was requested after a read of its start.
   bool needs_new_listing = false;    // A release has changed it since it was listed.
+  bool was_used = false;
+  TimePoint listing_time;   // When a caller last listed it.
+  TimePoint prefetch_time;  // When its listing was last requested for a scan.
   uint32_t lookup_miss_count = 0;
   uint32_t child_read_miss_count = 0;
   size_t next_child_index = 0;  // In the listing: where the last prefetch ended.

@@ -1,18 +1,14 @@
 #include "client/prefetch.h"
 
 #include <algorithm>
-#include <bit>
-#include <ranges>
 #include <span>
 
-#include "auth/acl.h"
 #include "client/disk_cache.h"
 #include "client/reads.h"
 
 namespace cellfs::client {
 namespace {
 
-constexpr Duration kPrefetchTimeout = 10s;
 constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 // A slower chunk halves the read-ahead, because the reads of other files queue behind it.
 constexpr Duration kMaxReadAheadDelay = 1s;
@@ -20,84 +16,12 @@ constexpr Duration kMaxReadAheadDelay = 1s;
 // access to new memory costs more than the copy into it. That applies if the kernel caches those
 // blocks, or if the file does not fit the cache anyway.
 constexpr size_t kMaxRetainedSequentialBytes = 6 * kMiB;
-constexpr size_t kMaxPrefetchedEntries = 1024;
-constexpr size_t kEntriesPerLookupMiss = 64;
-constexpr size_t kInodesPerCall = 256;
-constexpr size_t kLookupsPerBatchCost = 8;  // They take as long as a call for kInodesPerCall.
+constexpr size_t kMaxWholeFileWindows = 4;
 constexpr size_t kMaxRevalidatedInodes = 64 * 1024;
 constexpr size_t kMaxSiblingScanCount = 4096;
 constexpr uint32_t kFullScanInterval = 64;  // In misses.
 
-using PrefetchKey = std::pair<InodeId, uint64_t>;
-
 uint64_t get_chunk_offset(uint64_t offset) { return offset - offset % kMaxIoBytes; }
-
-bool is_congested(const VolumeState& volume, TimePoint now) {
-  return volume.last_read_server != nullptr &&
-         volume.last_read_server->health.load.is_congested(now);
-}
-
-Task<> run_prefetch(VolumeState& volume, std::vector<PrefetchKey> keys, Task<> fetch) {
-  const SharedResult result;
-  for (const PrefetchKey& key : keys) volume.prefetches.emplace(key, result);
-  co_await fetch;
-  for (const PrefetchKey& key : keys) volume.prefetches.erase(key);
-  result.set_result({});
-}
-
-Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKey key,
-                      const CallOptions& options) {
-  if (const auto prefetch = volume.prefetches.find(key); prefetch != volume.prefetches.end()) {
-    if (options.trace != nullptr) options.trace->has_awaited_background_call = true;
-    std::ignore = co_await await_result(client, volume, prefetch->second, options);
-  }
-}
-
-Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
-                       size_t max_entries) {
-  std::ignore =
-      co_await fetch_listing(client, volume, volume.view, directory, {.max_count = max_entries},
-                             client.make_background_options(kPrefetchTimeout));
-}
-
-// One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
-// that is huge or keeps changing.
-void start_listing_prefetch(ClientState& client, VolumeState& volume, CachedInode& directory) {
-  const uint32_t miss_count = directory.lookup_miss_count;
-  const uint32_t min_miss_count = is_congested(volume, Clock::now()) ? 16 : 2;
-  const bool is_at_threshold = miss_count >= min_miss_count && std::has_single_bit(miss_count);
-  if (!std::exchange(directory.needs_new_listing, false) && !is_at_threshold) return;
-  const InodeId id{directory.attributes.inode()};
-  const size_t max_entries = std::max(kMaxPrefetchedEntries, miss_count * kEntriesPerLookupMiss);
-  if (max_entries * sizeof(DirectoryEntry) > client.options.cache_bytes) return;
-  client.spawn_background(
-      run_prefetch(volume, {{id, 0}}, fetch_directory(client, volume, id, max_entries)));
-}
-
-// A large listing lacks statuses, and du and rm look its names up in an order of their own. Once
-// single lookups have cost as much as fetching every status would, each miss fetches the batch
-// around `name`, until there were enough batches for the whole directory. Then the cycle repeats,
-// so lookups that never hit take at most twice as long.
-void start_status_prefetch(ClientState& client, VolumeState& volume, const CachedInode& directory,
-                           std::string_view name) {
-  const std::span listing(*directory.entries.find_unmerged_listing());
-  if (listing.size() <= kMaxPrefetchedEntries) return;
-  const size_t batch_count = listing.size() / kInodesPerCall + 1;
-  if (directory.lookup_miss_count / batch_count % (kLookupsPerBatchCost + 1) <
-      kLookupsPerBatchCost) {
-    return;
-  }
-  const size_t index =
-      std::ranges::lower_bound(listing, name, {}, &DirectoryEntry::name) - listing.begin();
-  std::vector<InodeId> inodes;
-  for (const DirectoryEntry& entry :
-       listing.subspan(index - index % kInodesPerCall) | std::views::take(kInodesPerCall)) {
-    const CachedInode* child = volume.cache.peek_inode(entry.inode);
-    if (child == nullptr || !child->has_callback()) inodes.push_back(entry.inode);
-  }
-  client.spawn_background(run_prefetch(volume, {{InodeId{directory.attributes.inode()}, 0}},
-                                       fetch_statuses(client, volume, std::move(inodes), 0)));
-}
 
 bool is_on_disk(const ClientState& client, const VolumeState& volume, const CachedInode& file,
                 uint64_t offset) {
@@ -159,10 +83,21 @@ void start_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64
   }
 }
 
-bool is_missing_small_file(const ClientState& client, const VolumeState& volume, InodeId inode) {
+bool is_in_burst(const ClientState& client, const VolumeState& volume) {
+  const TimePoint now = Clock::now();
+  return client.read_burst.is_active(now) && !is_overloaded(volume, now);
+}
+
+size_t get_max_small_file_bytes(const ClientState& client, const VolumeState& volume) {
+  return is_in_burst(client, volume) ? std::max(volume.prefetch_window.get_bytes() / 2, kBlockBytes)
+                                     : kBlockBytes;
+}
+
+bool is_missing_file(const ClientState& client, const VolumeState& volume, InodeId inode,
+                     size_t max_bytes) {
   const CachedInode* file = volume.cache.peek_inode(inode);
   return file != nullptr && file->attributes.type() == pb::FILE_TYPE_REGULAR &&
-         file->attributes.size() <= kBlockBytes && file->has_callback() &&
+         file->attributes.size() <= max_bytes && file->has_callback() &&
          !file->data.has_range(0, kBlockBytes) && !volume.prefetches.contains({inode, 0}) &&
          !is_on_disk(client, volume, *file, 0);
 }
@@ -177,15 +112,33 @@ std::optional<size_t> find_entry_index(std::span<const DirectoryEntry> listing, 
   return std::nullopt;
 }
 
-// From the second miss in a directory, fetches `file` with other small files there, as far
-// as the budget allows.
+Task<> fetch_files(ClientState& client, VolumeState& volume, std::vector<InodeId> files,
+                   size_t byte_count, bool follows_read) {
+  if (follows_read) co_await sleep_until(client.loop, Clock::now(), &client.shutdown);
+  const TimePoint start_time = Clock::now();
+  co_await fetch_statuses(client, volume, std::move(files), kMaxIoBytes);
+  volume.prefetch_window.record_prefetch(byte_count, Clock::now() - start_time);
+}
+
+Task<> prefetch_files(ClientState& client, VolumeState& volume, std::vector<InodeId> files,
+                      size_t byte_count, bool follows_read) {
+  std::vector<PrefetchKey> keys;
+  keys.reserve(files.size());
+  for (const InodeId file : files) keys.emplace_back(file, 0);
+  return run_prefetch(volume, std::move(keys),
+                      fetch_files(client, volume, std::move(files), byte_count, follows_read));
+}
+
+// From the second miss in a directory, or in a burst the first, fetches other small files there, as
+// far as the budget allows.
 void start_sibling_prefetch(ClientState& client, VolumeState& volume, const CachedInode& file) {
   const InodeId file_id{file.attributes.inode()};
   CachedInode* directory = volume.cache.peek_inode(InodeId{file.attributes.parent()});
-  if (directory == nullptr || !is_missing_small_file(client, volume, file_id)) return;
+  const size_t max_file_bytes = get_max_small_file_bytes(client, volume);
+  if (directory == nullptr || !is_missing_file(client, volume, file_id, max_file_bytes)) return;
   const uint32_t miss_count = ++directory->child_read_miss_count;
   const auto* listing = directory->entries.find_unmerged_listing();
-  if (miss_count < 2 || listing == nullptr) return;
+  if (listing == nullptr || (miss_count < 2 && !is_in_burst(client, volume))) return;
   // In a large directory, only a reader that continues near the last batch benefits from another.
   const size_t scan_count = std::min(listing->size(), kMaxSiblingScanCount);
   const std::optional<size_t> file_index =
@@ -194,30 +147,81 @@ void start_sibling_prefetch(ClientState& client, VolumeState& volume, const Cach
   if (!file_index) return;
 
   const size_t max_bytes =
-      std::min(client.prefetch_budget.get_available_bytes(),
-               miss_count == 2 ? kMaxIoBytes / 4 : kMaxIoBytes - file.attributes.size());
-  std::vector<InodeId> inodes = {file_id};
-  std::vector<PrefetchKey> keys = {{file_id, 0}};
+      std::min({client.prefetch_budget.get_available_bytes(), volume.prefetch_window.get_bytes(),
+                miss_count == 2 && !is_in_burst(client, volume) ? kMaxIoBytes / 4 : kMaxIoBytes});
+  std::vector<InodeId> files;
   size_t byte_count = 0;
-  for (size_t step = 1; step < scan_count && inodes.size() < kInodesPerCall; ++step) {
+  for (size_t step = 1; step < scan_count && files.size() + 1 < kInodesPerCall; ++step) {
     directory->next_child_index = (*file_index + step) % listing->size();
     const InodeId sibling = (*listing)[directory->next_child_index].inode;
-    if (!is_missing_small_file(client, volume, sibling)) continue;
+    if (sibling == file_id ||
+        !is_missing_file(client, volume, sibling, std::min(max_file_bytes, max_bytes))) {
+      continue;
+    }
     CachedInode& cached_sibling = *volume.cache.peek_inode(sibling);
     const size_t cost = PrefetchBudget::compute_cost(cached_sibling.attributes.size());
     if (byte_count + cost > max_bytes) break;
     byte_count += cost;
     cached_sibling.has_unread_prefetch = true;
-    inodes.push_back(sibling);
-    keys.emplace_back(sibling, 0);
+    files.push_back(sibling);
   }
-  if (byte_count == 0) return;
+  if (files.empty()) return;
   client.prefetch_budget.record_prefetch(byte_count);
-  client.spawn_background(run_prefetch(
-      volume, std::move(keys), fetch_statuses(client, volume, std::move(inodes), kBlockBytes)));
+  // The reader must not wait for a large batch, so it then makes its own call first.
+  const bool follows_read = byte_count + file.attributes.size() > kBlockBytes;
+  if (!follows_read) files.insert(files.begin(), file_id);
+  client.spawn_background(
+      prefetch_files(client, volume, std::move(files), byte_count, follows_read));
+}
+
+Task<> fetch_rest(ClientState& client, std::shared_ptr<VolumeState> volume, InodeId inode,
+                  uint64_t offset, uint64_t size, bool requires_callback) {
+  co_await sleep_until(client.loop, Clock::now(), &client.shutdown);  // The reader goes first.
+  for (; offset < size && !client.is_closed(); offset = get_chunk_offset(offset) + kMaxIoBytes) {
+    start_chunk(client, *volume, inode, offset, {.requires_callback = requires_callback},
+                /*uses_network=*/true);
+  }
+}
+
+// A program that loads a library reads its header, and then pages all over it.
+void start_whole_file_prefetch(ClientState& client, VolumeState& volume, InodeId inode,
+                               size_t read_length, const CallOptions& options) {
+  CachedInode* file = volume.cache.peek_inode(inode);
+  if (file == nullptr || file->data.get_byte_count() > 0 || !is_in_burst(client, volume)) return;
+  const uint64_t offset = (read_length + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  const uint64_t size = file->attributes.size();
+  if (offset >= size || size > kMaxWholeFileWindows * volume.prefetch_window.get_bytes() ||
+      !client.prefetch_budget.try_borrow(size - offset)) {
+    return;
+  }
+  file->has_unread_rest = true;
+  client.spawn_background(fetch_rest(client, volume.shared_from_this(), inode, offset, size,
+                                     options.requires_callback));
 }
 
 }  // namespace
+
+bool is_overloaded(const VolumeState& volume, TimePoint now) {
+  const ServerState* server = volume.last_read_server;
+  return server != nullptr && (server->health.load.is_congested(now) || server->is_busy(now));
+}
+
+Task<> run_prefetch(VolumeState& volume, std::vector<PrefetchKey> keys, Task<> fetch) {
+  const SharedResult result;
+  const auto pin = volume.shared_from_this();
+  for (const PrefetchKey& key : keys) volume.prefetches.emplace(key, result);
+  co_await fetch;
+  for (const PrefetchKey& key : keys) volume.prefetches.erase(key);
+  result.set_result({});
+}
+
+Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKey key,
+                      const CallOptions& options) {
+  if (const auto prefetch = volume.prefetches.find(key); prefetch != volume.prefetches.end()) {
+    if (options.trace != nullptr) options.trace->has_awaited_background_call = true;
+    std::ignore = co_await await_result(client, volume, prefetch->second, options);
+  }
+}
 
 Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<InodeId> inodes,
                       size_t max_data_bytes) {
@@ -237,6 +241,23 @@ Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<Inod
   }
 }
 
+Task<size_t> prefetch_next_files(ClientState& client, VolumeState& volume,
+                                 std::span<InodeId>& files) {
+  const size_t max_bytes = volume.prefetch_window.get_bytes();
+  std::vector<InodeId> batch;
+  size_t byte_count = 0;
+  for (; !files.empty() && batch.size() < kInodesPerCall; files = files.subspan(1)) {
+    if (!is_missing_file(client, volume, files.front(), max_bytes)) continue;
+    const size_t size = volume.cache.peek_inode(files.front())->attributes.size();
+    if (byte_count + size > max_bytes) break;
+    byte_count += size;
+    batch.push_back(files.front());
+  }
+  if (!batch.empty())
+    co_await prefetch_files(client, volume, std::move(batch), byte_count, /*follows_read=*/false);
+  co_return byte_count;
+}
+
 void start_revalidation(ClientState& client, VolumeState& volume) {
   const TimePoint invalidation_time = volume.cache.invalidation_time;
   if (std::exchange(volume.revalidation_time, invalidation_time) == invalidation_time) return;
@@ -249,23 +270,12 @@ void start_revalidation(ClientState& client, VolumeState& volume) {
   client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
 }
 
-Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId directory,
-                           std::string_view name, const CallOptions& options) {
-  const PrefetchKey key{directory, 0};
-  if (CachedInode* cached = find_valid_inode(client, volume, directory);
-      cached != nullptr && (cached->rights & auth::kLookupRight) != 0 &&
-      !volume.prefetches.contains(key)) {
-    ++cached->lookup_miss_count;
-    cached->entries.is_complete() ? start_status_prefetch(client, volume, *cached, name)
-                                  : start_listing_prefetch(client, volume, *cached);
-  }
-  return await_prefetch(client, volume, key, options);
-}
-
 void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
                       size_t length, const CallOptions& options) {
   CachedInode* file = client.options.prefetches ? volume.cache.peek_inode(inode) : nullptr;
   if (file == nullptr || file->attributes.size() <= kBlockBytes || !file->has_callback()) return;
+  if (offset + length > kBlockBytes && std::exchange(file->has_unread_rest, false))
+    client.prefetch_budget.record_use(file->attributes.size());
   // The kernel's concurrent reads arrive slightly out of order.
   const uint64_t distance =
       std::max(offset, file->next_read_offset) - std::min(offset, file->next_read_offset);
@@ -301,12 +311,14 @@ bool record_small_file_read(ClientState& client, const VolumeState& volume, Inod
   CachedInode* file = client.options.prefetches ? volume.cache.peek_inode(inode) : nullptr;
   if (file == nullptr) return false;
   const bool was_requested = std::exchange(file->has_unread_prefetch, false);
-  const bool is_missing = is_missing_small_file(client, volume, inode);
+  const bool is_missing =
+      !file->data.has_range(0, kBlockBytes) &&
+      is_missing_file(client, volume, inode, get_max_small_file_bytes(client, volume));
   if (!was_requested && !is_missing) return false;
   const TimePoint now = Clock::now();
-  client.prefetch_budget.record_read_start(now,
-                                           PrefetchBudget::compute_cost(file->attributes.size()),
-                                           !is_missing, is_congested(volume, now));
+  client.prefetch_budget.record_read_start(
+      now, PrefetchBudget::compute_cost(file->attributes.size()), !is_missing,
+      is_overloaded(volume, now), client.read_burst.is_active(now));
   return true;
 }
 
@@ -320,6 +332,8 @@ Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, ui
     start_chunk(client, volume, inode, next, options, /*uses_network=*/false);
     co_await await_prefetch(client, volume, {inode, get_chunk_offset(next)}, options);
   }
+  if (client.options.prefetches && offset == 0)
+    start_whole_file_prefetch(client, volume, inode, length, options);
 }
 
 }  // namespace cellfs::client

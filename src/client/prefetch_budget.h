@@ -19,9 +19,14 @@ class PrefetchBudget {
 
   size_t get_available_bytes() const { return available_bytes_; }
   void record_prefetch(size_t cost);
+  // For a prefetch that no read has earned. It only counts against kMaxUnusedBytes.
+  bool try_borrow(size_t cost);
+  void record_use(size_t cost);
 
   // The first read of a small file begins. While its server `is_congested`, only a hit earns bytes.
-  void record_read_start(TimePoint now, size_t cost, bool was_prefetched, bool is_congested);
+  // A read that `is_in_burst` counts as part of a scan.
+  void record_read_start(TimePoint now, size_t cost, bool was_prefetched, bool is_congested,
+                         bool is_in_burst = false);
   void record_read_end(TimePoint now) { read_end_time_ = now; }
 
  private:

@@ -5,10 +5,13 @@
 
 #include "auth/acl.h"
 #include "client/coherence.h"
+#include "client/directory_prefetch.h"
 #include "client/disk_cache.h"
 #include "client/open_files.h"
 #include "client/prefetch.h"
 #include "client/shared_miss.h"
+#include "client/start_history.h"
+#include "client/stored_listings.h"
 #include "client/views.h"
 #include "client/write_behind/write_behind.h"
 #include "proto/access.pb.h"
@@ -216,6 +219,53 @@ Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, Vi
   co_return ReadResult{take_status(volume, origin, *reply.mutable_status()), std::move(data), {}};
 }
 
+// Moves the names out of `page`.
+void take_entries(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                  pb::ListDirectory::Reply& page, std::vector<DirectoryEntry>& entries) {
+  for (pb::DirectoryEntry& entry : *page.mutable_entries()) {
+    if (entry.has_status()) store_status(client, volume, origin, entry.status());
+    entries.push_back({std::move(*entry.mutable_name()), InodeId{entry.inode()}, entry.type()});
+  }
+}
+
+void store_whole_listing(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                         pb::ListDirectory::Reply& page) {
+  const auto entries = std::make_shared<std::vector<DirectoryEntry>>();
+  store_status(client, volume, origin, page.directory());
+  take_entries(client, volume, origin, page, *entries);
+  client.cache.store_entries(volume.cache, page.directory().attributes(),
+                             [&](CachedEntries& cached) { cached.set_listing(entries); });
+}
+
+Task<Result<ReadOrigin>> fetch_page(ClientState& client, VolumeState& volume, View view,
+                                    pb::ListDirectory::Request request,
+                                    pb::ListDirectory::Reply& page, const CallOptions& options,
+                                    ListingExtras& extras) {
+  if (request.includes_status() && serves_view(volume, view)) {
+    const auto origin = co_await load_listing_page(client, volume, InodeId{request.directory()},
+                                                   request.after_name(), page, options);
+    if (origin) co_return *origin;
+  }
+  if (extras.call_count++ == 0 && request.after_name().empty()) {
+    for (const InodeId id : extras.directories)
+      request.add_extra_directories(std::to_underlying(id));
+    request.set_includes_descendants(extras.includes_descendants);
+  }
+  CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::ListDirectory>(
+                                             client, volume, view, request, page, options));
+  const uint64_t identity_digest = page.header().identity_digest();
+  for (pb::ListDirectory::Reply& extra : *page.mutable_extra_listings()) {
+    extras.received_entry_count += extra.entries_size() + 1;
+    store_listing_page(client, origin, identity_digest, "", extra);
+    if (origin.is_cacheable) store_whole_listing(client, volume, origin, extra);
+  }
+  page.clear_header();
+  page.clear_extra_listings();
+  if (request.includes_status())
+    store_listing_page(client, origin, identity_digest, request.after_name(), page);
+  co_return origin;
+}
+
 void fill_release_options(const ClientState& client, const VolumeState& volume, ReadCall& read) {
   // With nothing cached there is nothing to switch, so any reply can bring a new release.
   read.call.accepts_newer_release =
@@ -277,6 +327,8 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
           volume.cache.is_immutable ||
           accept_lease(client, volume, *attempt->server, header.lease(), attempt->send_time);
       origin.interval.end_time = Clock::now();
+      client.read_burst.record_call(origin.interval.start_time, origin.interval.end_time);
+      volume.prefetch_window.record_call(attempt->send_time, origin.interval.end_time);
     }
     co_return origin;
   }
@@ -324,7 +376,8 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
 }
 
 Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
-                                    InodeId directory, ListingPart part, CallOptions options) {
+                                    InodeId directory, ListingPart part, CallOptions options,
+                                    ListingExtras& extras) {
   const auto entries = std::make_shared<std::vector<DirectoryEntry>>();
   Listing listing{.entries = entries};
   pb::ListDirectory::Request request;
@@ -336,8 +389,8 @@ Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, Vi
     request.set_max_entries(std::min(kEntriesPerCall, part.max_count - entries->size()));
     request.set_includes_status(client.options.prefetches && entries->size() < status_count);
     pb::ListDirectory::Reply reply;
-    CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::ListDirectory>(
-                                               client, volume, view, request, reply, options));
+    CO_TRY_ASSIGN(const ReadOrigin origin,
+                  co_await fetch_page(client, volume, view, request, reply, options, extras));
     store_status(client, volume, origin, reply.directory());
     const pb::Attributes& attributes = listing.directory.attributes;
     if (entries->empty()) {
@@ -348,10 +401,7 @@ Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, Vi
     } else if (reply.directory().attributes().data_version() != attributes.data_version()) {
       listing.is_atomic = false;
     }
-    for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
-      if (entry.has_status()) store_status(client, volume, origin, entry.status());
-      entries->push_back({std::move(*entry.mutable_name()), InodeId{entry.inode()}, entry.type()});
-    }
+    take_entries(client, volume, origin, reply, *entries);
     listing.is_complete = reply.is_complete();
     if (!listing.is_complete && entries->size() < part.max_count) continue;
     if (origin.is_cacheable && listing.is_atomic && listing.is_complete &&
@@ -432,6 +482,7 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
         *state_, view, options, std::bind_front(&Client::lookup_name, this, view, directory, name));
   }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
+  record_use(*state_, *volume, directory);
   auto cached = find_cached_name(*state_, *volume, view, directory, name);
   if (!cached && state_->has_cache() && volume->cache.is_immutable) {
     co_await confirm_lookup_rights(*state_, *volume, directory, name, options);
@@ -483,8 +534,13 @@ Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallO
     });
   }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
-  if (!part.after_name.empty())
-    co_return co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options);
+  ListingExtras extras;
+  if (!part.after_name.empty()) {
+    co_return co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options,
+                                     extras);
+  }
+  record_use(*state_, *volume, directory);
+  extras.includes_descendants = start_tree_prefetch(*state_, *volume, directory);
   if (state_->has_cache() && volume->cache.is_immutable)
     co_await confirm_rights(*state_, *volume, directory, options);
   auto cached = find_cached_listing(*state_, *volume, view, directory);
@@ -500,7 +556,10 @@ Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallO
     cached = find_cached_listing(*state_, *volume, view, directory);
     if (cached) co_return *std::move(cached);
   }
-  co_return co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options);
+  auto listing =
+      co_await fetch_listing(*state_, *volume, view, directory, std::move(part), options, extras);
+  record_fetched_listing(*state_, *volume, extras);
+  co_return listing;
 }
 
 Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t offset, size_t length,
@@ -519,6 +578,7 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
   ClientState& client = *state_;
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(client, view, options));
   if (has_lock(*volume, inode)) CO_TRY(co_await verify_lock(client, *volume, inode, options));
+  record_use(client, *volume, inode);
   const bool is_first_read = record_small_file_read(client, *volume, inode);
   std::optional<ReadResult> cached;
   if (client.has_cache()) {

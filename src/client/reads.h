@@ -45,8 +45,18 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
                      const pb::FileStatus& status, uint64_t offset, std::string_view data,
                      const SharedBuffer& buffer = nullptr);
 
-// Lists `directory` on the server, and caches the listing if it is whole.
+// Further listings that the first call for a listing may bring. See pb::ListDirectory.
+struct ListingExtras {
+  std::vector<InodeId> directories = {};
+  bool includes_descendants = false;
+  // Results.
+  size_t received_entry_count = 0;  // Of the further listings, each of which also counts as one.
+  size_t call_count = 0;
+};
+
+// Gets the listing from the server or the disk cache, and caches it in memory if it is whole.
 Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
-                                    InodeId directory, ListingPart part, CallOptions options);
+                                    InodeId directory, ListingPart part, CallOptions options,
+                                    ListingExtras& extras);
 
 }  // namespace cellfs::client

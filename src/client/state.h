@@ -17,7 +17,10 @@
 #include "client/inode_cache.h"
 #include "client/lease.h"
 #include "client/prefetch_budget.h"
+#include "client/prefetch_window.h"
+#include "client/read_burst.h"
 #include "client/replica_choice.h"
+#include "client/tree_scan.h"
 #include "client/waiter.h"
 
 namespace cellfs::client {
@@ -66,6 +69,17 @@ struct ReleaseWatch {
   SharedResult switch_result;
   std::string refused_name;                 // A copy has said that this is not the volume's name.
   std::optional<uint64_t> identity_digest;  // Under which the cached rights were granted.
+  TimePoint identity_digest_time;           // The start of the call that brought it.
+};
+
+// See start_history.h.
+struct StartHistory {
+  std::vector<InodeId> trace;
+  TimePoint use_time;
+  InodeId next_anchor{};
+  bool is_replaying = false;
+  size_t replayed_entry_count = 0;
+  size_t replayed_bytes = 0;
 };
 
 // One view of a volume.
@@ -105,6 +119,9 @@ struct VolumeState : std::enable_shared_from_this<VolumeState> {
   const ServerState* busy_server = nullptr;  // Refused a call last. Only with a cache.
   size_t max_read_ahead_bytes = SIZE_MAX;    // Adapts to the link.
   TimePoint revalidation_time;
+  PrefetchWindow prefetch_window;
+  TreeScan scan;
+  StartHistory history;
 
   std::map<InodeId, OpenInode*> open_files;
   std::vector<InodeId> closed_orphans;
@@ -169,6 +186,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
 
   InodeCache cache;
   PrefetchBudget prefetch_budget;
+  ReadBurst read_burst;
   // By volume, kind and number. The current release has number 0.
   boost::unordered_flat_map<std::tuple<VolumeId, pb::ViewKind, uint64_t>,
                             std::shared_ptr<VolumeState>>

@@ -191,9 +191,12 @@ struct ReleaseReport {
 };
 
 // Any copy can thus confirm the cached rights, also after a lapse of the lease.
-void apply_identity_digest(VolumeState& volume, uint64_t digest) {
-  if (std::exchange(volume.release_watch->identity_digest, digest).value_or(digest) != digest)
-    volume.cache.invalidate_all(Clock::now());
+void apply_identity_digest(VolumeState& volume, uint64_t digest, TimePoint start_time) {
+  ReleaseWatch& watch = *volume.release_watch;
+  if (watch.identity_digest.value_or(digest) != digest) volume.cache.invalidate_all(Clock::now());
+  if (start_time < watch.identity_digest_time) return;
+  watch.identity_digest = digest;
+  watch.identity_digest_time = start_time;
 }
 
 Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeState& volume,
@@ -213,7 +216,7 @@ Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeStat
     if (volume.view != view) continue;
     CO_TRY_ASSIGN(report.attempt, std::move(attempt));
     apply_routing_hints(client, volume, *report.attempt.server, report.reply.header());
-    apply_identity_digest(volume, report.reply.header().identity_digest());
+    apply_identity_digest(volume, report.reply.header().identity_digest(), report.start_time);
     if (report.reply.has_other_name()) report.refused_name = request.expected_name();
     co_return report;
   }
@@ -457,7 +460,7 @@ bool can_defer_release_check(const ClientState& client, const View& view,
 
 void apply_release_reply(ClientState& client, VolumeState& volume, TimePoint start_time,
                          const Attempt& attempt, const pb::ReadReplyHeader& header) {
-  apply_identity_digest(volume, header.identity_digest());
+  apply_identity_digest(volume, header.identity_digest(), start_time);
   if (!header.has_release_callback() || header.release() < volume.view.number) return;
   ReleaseReport report{.start_time = start_time, .attempt = attempt};
   *report.reply.mutable_header()->mutable_lease() = header.lease();

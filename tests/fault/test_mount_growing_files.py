@@ -233,3 +233,43 @@ def test_lookup_of_a_grown_file_updates_its_mode(mount_pair):
     link_path = remote_path.with_name("link")
     link_path.hardlink_to(remote_path)
     assert subprocess.check_output([local_path.with_name("link")]) == b"complete\n"
+
+
+@pytest.mark.time_limit
+@pytest.mark.parametrize("change_locally", [change_mode, add_link])
+def test_preempted_local_change_zeroes_no_spliced_bytes(mount_pair, change_locally):
+    shared_cpus = {random.choice(list(os.sched_getaffinity(0)))}
+
+    def append_records(path):
+        with open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), "wb", 0) as file:
+            while time.monotonic() < end_time:
+                file.write(RECORD)
+
+    def interrupt_cpu():
+        os.sched_setaffinity(0, shared_cpus)
+        while (start_time := time.monotonic()) < end_time:
+            while time.monotonic() < start_time + 0.002:
+                pass
+            time.sleep(random.uniform(0, 0.0005))
+
+    def repeat_change_at_idle_priority(path):
+        os.sched_setaffinity(0, shared_cpus)
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while time.monotonic() < end_time:
+            change_locally(path)
+
+    def splice_last_bytes(path):
+        """The pipe refers to the cached pages, so it shows what happens to them after a call."""
+        read_end, write_end = os.pipe()
+        fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, 1 << 20)
+        with path.open("rb") as file:
+            while time.monotonic() < end_time:
+                for _ in range(200):
+                    os.sendfile(write_end, file.fileno(), get_kernel_size(file.fileno()) - 1, 1)
+                assert 0 not in os.read(read_end, 200)
+
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    remote_path.write_bytes(RECORD)
+    end_time = time.monotonic() + LOAD_DURATION_S
+    run_processes((append_records, remote_path), (interrupt_cpu,), (splice_last_bytes, local_path),
+                  (repeat_change_at_idle_priority, local_path))

@@ -97,6 +97,48 @@ def test_only_public_releases_stay_readable_in_the_cache_after_a_logout(
     assert read_all_files() == is_public
 
 
+@pytest.mark.parametrize("revocation", ["group", "acl", "owner", "logout"])
+def test_stored_listing_of_a_release_does_not_outlive_its_right(cell, start_mount, revocation):
+    volume = cell.create_volume()
+    user, group = f"lister-{volume}", f"listers-{volume}"
+    token_file = create_user(cell, user)
+    cell.run("group", "create", group)
+    cell.run("group", "add", group, user)
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
+    cell.run("file", "mkdir", f"{volume}:/directory")
+    cell.write_file(f"{volume}:/directory/confidential-name", b"")
+    cell.run("acl", "set", f"{volume}:/directory", "system:anyuser", "none")
+    if revocation == "owner":
+        cell.run("volume", "set", volume, "--owner", user)
+    else:
+        cell.run("acl", "set", f"{volume}:/directory", group, "read")
+    cell.run("volume", "release", volume)
+    mount = start_mount(cell, f"{volume}.readonly", token_file=token_file)
+    assert os.listdir(mount.path / "directory") == ["confidential-name"]
+    mount.stop()
+    stored_data = b"".join(path.read_bytes() for path in mount.cache_directory.rglob("*.data"))
+    assert stored_data and b"confidential-name" not in stored_data
+
+    if revocation == "group":
+        cell.run("group", "remove", group, user)
+    elif revocation == "logout":
+        cell.run("logout", token_file=token_file)
+        create_user(cell, f"next-{volume}").replace(token_file)
+    else:
+        if revocation == "acl":
+            cell.run("acl", "set", f"{volume}:/directory", group, "none")
+        else:
+            cell.run("volume", "set", volume, "--owner", "admin")
+        cell.run("volume", "release", volume)
+    wait_until(lambda: cell.run("file", "ls", f"{volume}.readonly:/directory", status=None,
+                                token_file=token_file).returncode != 0)
+    mount.start()
+    with pytest.raises(PermissionError):
+        os.listdir(mount.path / "directory")
+    with pytest.raises(PermissionError):
+        (mount.path / "directory/confidential-name").stat()
+
+
 def test_private_data_stays_cached_after_the_mount_adopts_a_new_token(cell, start_mount):
     token_file = create_user(cell, "renewing")
     volume = cell.create_volume("--owner", "renewing")

@@ -248,6 +248,133 @@ TEST_F(ClientLibraryTest, NewClientTakesUnchangedDataFromTheDiskCache) {
   EXPECT_EQ(requests_.size(), 2U);  // The listing and the changed file.
 }
 
+// A tree in which each directory above the last level has five subdirectories, and each one file.
+class PrefetchTest : public ClientLibraryTest {
+ protected:
+  static constexpr size_t kDirectoryCount = 156;
+
+  PrefetchTest() { fill_directory(kRoot, 3); }
+
+  void fill_directory(uint64_t directory, int depth) {
+    owner_.call<pb::CreateFile>(
+        "directory: {0} name: 'file' type: FILE_TYPE_REGULAR mode: 0644 data: '{0}'", directory);
+    for (int index = 0; depth > 0 && index < 5; ++index)
+      fill_directory(owner_.create_directory(directory, std::to_string(index)), depth - 1);
+  }
+
+  // Returns the number of files.
+  static size_t scan_tree(Client& client, View view, bool reads_files, int max_depth = 3,
+                          InodeId directory = kRootInode) {
+    size_t file_count = 0;
+    const Listing listing = run_task(client.list_directory(view, directory));
+    for (const DirectoryEntry& entry : *listing.entries) {
+      const auto child = run_task(client.lookup_name(view, directory, entry.name)).child;
+      EXPECT_EQ(child.value().get_inode(), entry.inode);
+      if (entry.type == pb::FILE_TYPE_DIRECTORY) {
+        if (max_depth > 0)
+          file_count += scan_tree(client, view, reads_files, max_depth - 1, entry.inode);
+        continue;
+      }
+      ++file_count;
+      if (reads_files) {
+        EXPECT_EQ(run_task(client.read_file(view, entry.inode, 0, 100)).data,
+                  std::to_string(std::to_underlying(directory)));
+      }
+    }
+    return file_count;
+  }
+
+  // Reads the files of the last level by their paths, as a compiler does.
+  static void read_paths(Client& client, View view) {
+    for (int index = 0; index < 125; ++index) {
+      InodeId inode = kRootInode;
+      for (const std::string& name : {std::to_string(index / 25), std::to_string(index / 5 % 5),
+                                      std::to_string(index % 5), std::string("file")}) {
+        inode = run_task(client.lookup_name(view, inode, name)).child.value().get_inode();
+      }
+      EXPECT_NE(run_task(client.read_file(view, inode, 0, 100)).data, "");
+    }
+  }
+
+  // Runs `program` with a new client on the same disk cache. Returns its calls for listings,
+  // lookups and data.
+  size_t count_calls(const std::function<void(Client&)>& program, bool has_disk_cache = true) {
+    requests_.clear();
+    const auto client =
+        create_client({.prefetches = true, .disk_cache = has_disk_cache ? open_cache() : nullptr});
+    program(*client);
+    run_to_completion(get_test_loop(), client->surrender_leases());
+    return std::ranges::count_if(requests_, [](const auto& request) {
+      return request.first == rpc::get_declaration<pb::ListDirectory>().id() ||
+             request.first == rpc::get_declaration<pb::Lookup>().id() ||
+             request.first == rpc::get_declaration<pb::ReadFile>().id();
+    });
+  }
+};
+
+TEST_F(PrefetchTest, ServerAddsOnlyWholeListingsThatFitAndThatTheCallerMayRead) {
+  const auto list_root = [](RawClient& client, int max_entries) {
+    return client.call<pb::ListDirectory>(
+        "directory: 1 includes_status: true includes_descendants: true max_entries: {} "
+        "extra_directories: 999999",
+        max_entries);
+  };
+  EXPECT_EQ(list_root(owner_, 5).extra_listings_size(), 0);
+  const auto reply = list_root(owner_, 26);
+  ASSERT_EQ(reply.extra_listings_size(), 2);
+  EXPECT_EQ(reply.extra_listings(1).directory().attributes().inode(), reply.entries(1).inode());
+  EXPECT_EQ(reply.extra_listings(1).entries_size(), 6);
+  EXPECT_TRUE(reply.extra_listings(1).entries(5).has_status());
+  set_rights("/", "member", "read");
+  set_rights("/1", "member", "read");
+  const auto permitted = list_root(member_, 256);
+  ASSERT_EQ(permitted.extra_listings_size(), 1);
+  EXPECT_EQ(permitted.extra_listings(0).directory().attributes().inode(), reply.entries(1).inode());
+}
+
+// These poll, because a client does not prefetch after a pause or from a busy server.
+TEST_F(PrefetchTest, ScanListsManyDirectoriesInEachCall) {
+  const auto scan = [&](Client& client) {
+    EXPECT_EQ(scan_tree(client, live_, /*reads_files=*/false), kDirectoryCount);
+  };
+  wait_until([&] { return count_calls(scan, /*has_disk_cache=*/false) < kDirectoryCount / 4; });
+}
+
+TEST_F(PrefetchTest, PrefetchedListingFollowsChanges) {
+  const auto client = create_client({.prefetches = true});
+  scan_tree(*client, live_, /*reads_files=*/false, /*max_depth=*/1);
+  uint64_t directory = kRoot;
+  for (int depth = 0; depth < 3; ++depth)
+    directory =
+        owner_.call<pb::Lookup>("directory: {} name: '4'", directory).child().attributes().inode();
+  owner_.create_file(directory, "new");
+  EXPECT_EQ(scan_tree(*client, live_, /*reads_files=*/false), kDirectoryCount + 1);
+}
+
+TEST_F(PrefetchTest, NewClientTakesTheListingsOfTheSameReleaseFromTheDiskCache) {
+  size_t file_count = kDirectoryCount;
+  const auto scan = [&](Client& client) {
+    wait_until([&] {
+      return run_task(client.get_status(released_, kRootInode)).view.number ==
+             file_count - kDirectoryCount + 1;
+    });
+    EXPECT_EQ(scan_tree(client, released_, /*reads_files=*/false), file_count);
+  };
+  for (const char* name : {"first", "second"}) {
+    release_volume();
+    EXPECT_GT(count_calls(scan), 0U);
+    wait_until([&] { return count_calls(scan) == 0; });
+    owner_.create_file(kRoot, name);
+    ++file_count;
+  }
+}
+
+TEST_F(PrefetchTest, SecondStartFetchesWhatTheFirstUsedInFewCalls) {
+  const auto program = [&](Client& client) { read_paths(client, live_); };
+  EXPECT_GT(count_calls(program), kDirectoryCount);
+  wait_until([&] { return count_calls(program) < kDirectoryCount / 2; });
+}
+
 TEST_F(ClientLibraryTest, ReadsFromEitherCopyWhileTheOtherAndTheLocationServerAreFrozen) {
   put_file("file", "contents");
   run_command({"volume", "add-replica", volume_name_, "file-0", "file-1"});

@@ -51,6 +51,25 @@ class DiskCacheTest : public testing::Test {
   pb::Attributes& file_ = *status_.mutable_attributes();
 };
 
+TEST_F(DiskCacheTest, KeepsTheLatestMetadataOnlyForItsLogin) {
+  const auto load_metadata = [&](View view, const char* name) {
+    return run_to_completion(loop_, cache_->load_metadata(view, name, {}));
+  };
+  cache_->store_metadata(kView, "name", "first secret");
+  cache_->store_metadata(kView, "name", "second secret");
+  cache_->store_metadata(kView, "too large", std::string(kBlockBytes, 'x'));
+  reopen_cache();
+  EXPECT_EQ(load_metadata(kView, "name"), "second secret");
+  EXPECT_EQ(load_metadata(kView, "too large"), std::nullopt);
+  EXPECT_EQ(load_metadata({kView.volume, kView.kind, kView.number, 2}, "name"), std::nullopt);
+  EXPECT_FALSE(get_value(read_file(list_files(".data").back())).contains("secret"));
+  reopen_cache("cell", "another token");
+  EXPECT_FALSE(cache_->has_metadata(kView, "name"));
+  reopen_cache();
+  std::filesystem::resize_file(list_files(".data").back(), 60);
+  EXPECT_EQ(load_metadata(kView, "name"), std::nullopt);
+}
+
 TEST_F(DiskCacheTest, ServesOnlyTheSameCellIncarnationAndVersionAfterARestart) {
   EXPECT_TRUE(load_file() == data_);
   EXPECT_EQ(load_file({kView.volume, kView.kind, kView.number, 2}), "");
