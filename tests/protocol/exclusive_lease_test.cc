@@ -28,6 +28,22 @@ class ExclusiveLeaseTest : public ProtocolTest {
         "inode: {} {} is_write_back: true header <lock_token: {}>", file_, fields, token);
   }
 
+  // With an exclusive lock on the first 10 bytes.
+  pb::SetLock::Reply request_delegation(RawClient& client) const {
+    client.call<pb::RenewLease>("");
+    return client.call<pb::SetLock>(
+        "inode: {} lock <mode: LOCK_MODE_EXCLUSIVE length: 10> requests_delegation: true", file_);
+  }
+
+  // Replaces that lock by one on the next 10 bytes.
+  pb::SetLock::Reply return_delegation(RawClient& client, uint64_t token) const {
+    return client.call<pb::SetLock>(
+        "inode: {} header <lock_token: {}> lock <length: 10> "
+        "more_locks <mode: LOCK_MODE_EXCLUSIVE offset: 10 length: 10> "
+        "more_locks <kind: LOCK_KIND_LEASE>",
+        file_, token);
+  }
+
   RawClient& other_ = owner_elsewhere_;
   const uint64_t file_ = owner_.create_file(kRoot, "file");
 };
@@ -93,6 +109,48 @@ TEST_F(ExclusiveLeaseTest, ItSurvivesARestartAndAMove) {
   EXPECT_FALSE(write.is_answered());
   EXPECT_OK(start_lease_call(owner_, file_, "UNLOCKED", token).wait_for_reply());
   EXPECT_OK(write.wait_for_reply());
+}
+
+TEST_F(ExclusiveLeaseTest, OtherClientsSeeTheLocksWithWhichADelegationIsReturned) {
+  const pb::SetLock::Reply grant = request_delegation(owner_);
+  ASSERT_TRUE(grant.is_delegated());
+  crash_server();
+  move_volume();
+  owner_.call<pb::RenewLease>("");
+  const auto query = other_.start_call<pb::TestLock>("inode: {} lock <mode: LOCK_MODE_SHARED>", file_);
+  EXPECT_EQ(owner_.wait_for_recall().inode(), file_);
+  const auto start_lock = [&](uint64_t offset) {
+    return other_.start_call<pb::SetLock>(
+        "inode: {} lock <mode: LOCK_MODE_SHARED offset: {} length: 1>", file_, offset);
+  };
+  const auto free_lock = start_lock(0);
+  const auto held_lock = start_lock(10);
+  EXPECT_OK(start_write(other_, file_).wait_for_reply());
+  EXPECT_FALSE(query.is_answered() || free_lock.is_answered() || held_lock.is_answered());
+
+  const pb::SetLock::Reply reply = return_delegation(owner_, grant.lock_token());
+  EXPECT_TRUE(reply.has_applied_more_locks());
+  EXPECT_EQ(reply.lock_token(), grant.lock_token());
+  EXPECT_EQ(get_value(query.wait_for_reply()).conflict().offset(), 10);
+  EXPECT_OK(free_lock.wait_for_reply());
+  EXPECT_EQ(get_error_code(held_lock.wait_for_reply()), ErrorCode::kLocked);
+}
+
+TEST_F(ExclusiveLeaseTest, ADelegationNeedsTheRightToWriteButItsReturnDoesNot) {
+  set_rights("/", "member", "rlk");
+  const pb::SetLock::Reply refusal = request_delegation(member_);
+  EXPECT_FALSE(refusal.is_delegated());
+  EXPECT_FALSE(return_delegation(member_, refusal.lock_token()).has_applied_more_locks());
+  set_rights("/", "member", "rlw");
+  const pb::SetLock::Reply grant = request_delegation(member_);
+  ASSERT_TRUE(grant.is_delegated());
+  set_rights("/", "member", "l");
+  EXPECT_EQ(return_delegation(member_, grant.lock_token()).lock_token(), grant.lock_token());
+}
+
+TEST_F(ExclusiveLeaseTest, NoDelegationIsGrantedBesideAnotherClientsLock) {
+  other_.call<pb::SetLock>("inode: {} lock <mode: LOCK_MODE_SHARED offset: 100>", file_);
+  EXPECT_FALSE(request_delegation(owner_).is_delegated());
 }
 
 TEST_F(ExclusiveLeaseTest, ItNeedsTheRightToWriteAndTheWholeFile) {

@@ -1,5 +1,6 @@
 // Runs both sides' state machines of the exclusive lease against models of the kernel, the write
-// queues and the network. Each file is one page, with two counters for each client.
+// queues and the network. Each file is one page, with two counters for each client, and has one
+// exclusive lock.
 #include <array>
 #include <deque>
 #include <list>
@@ -40,7 +41,13 @@ enum class Defect {
   kLeasesLostAtRestart,
   kNoHoldAfterRestart,
   kNoRecallOfWrite,
+  kNoLockTransfer,
+  kNoRecallOfDelegation,
+  kNoExpiryOfDelegation,
 };
+
+// With locks, each file's users change every few seconds, so that it often has only one.
+enum class Workload { kPages, kPagesAndLocks };
 
 enum class Violation {
   kUndoneChange,   // A counter at the server went back.
@@ -49,6 +56,7 @@ enum class Violation {
   kEarlyHandover,  // A holder saw a page that publishes writes that the server lacks.
   kUnfairRefusal,  // A client lost a lease that had not expired.
   kStall,
+  kDoubleLock,  // A client got a lock that another one had not lost.
 };
 
 struct Counters {
@@ -60,6 +68,10 @@ struct Counters {
   size_t accepted_late_write_back_count = 0;
   size_t refused_late_write_back_count = 0;
   size_t surviving_lease_count = 0;  // Across a restart, move or failover.
+  size_t local_lock_count = 0;
+  size_t transferred_lock_count = 0;
+  size_t lost_lock_count = 0;
+  size_t surviving_delegation_count = 0;
 };
 
 using FileCounts = std::array<uint64_t, kFileCount>;
@@ -71,7 +83,7 @@ struct Page {
   uint64_t data_version = 1;
 };
 
-enum class Method { kWrite, kWriteBack, kSetLease, kRenewHold };
+enum class Method { kWrite, kWriteBack, kSetLease, kSetLock, kRenewHold };
 
 // It is repeated until it is answered, and executes at most once.
 struct Call {
@@ -85,11 +97,15 @@ struct Call {
   Page page;
   uint64_t token = 0;
   TimePoint start_time;
+  bool requests_delegation = false;
+  std::optional<pb::LockMode> transferred_mode;
 
   Stage stage = Stage::kRequest;
   TimePoint due_time;
   std::unique_ptr<LeaseWaitGraph::Edge> wait;
   std::optional<bool> has_succeeded;
+  bool has_conflict = false;
+  bool is_delegated = false;
   uint64_t previous_data_version = 0;
   uint64_t data_version = 0;
 };
@@ -134,6 +150,15 @@ struct MountedFile {
   uint64_t write_count = 0;
   bool is_fenced = false;    // Since the last grant.
   bool has_refusal = false;  // Since the last fill.
+
+  std::list<Call> lock_calls;  // Unsent, because they go one at a time.
+  bool has_sent_lock_call = false;
+  bool has_lock = false;
+  bool is_lock_fenced = false;  // Since the server began its token.
+  std::optional<TimePoint> lock_request_time;  // The program waits to lock or unlock.
+  bool is_lock_request_sent = false;
+  bool uses_pages = true;
+  bool uses_lock = false;
 };
 
 struct Client {
@@ -151,16 +176,24 @@ SessionKey make_session(size_t client) { return {SessionId{client + 1}, Principa
 size_t get_client(const SessionKey& session) { return std::to_underlying(session.session) - 1; }
 ObjectKey make_key(size_t file) { return {kVolume, InodeId{file + 1}}; }
 
+pb::FileLock make_lock(pb::LockKind kind, pb::LockMode mode) {
+  pb::FileLock lock;
+  lock.set_kind(kind);
+  lock.set_mode(mode);
+  return lock;
+}
+
 class Simulation {
  public:
-  Simulation(uint64_t seed, Defect defect, Counters& counters)
-      : random_(seed), defect_(defect), counters_(counters) {}
+  Simulation(uint64_t seed, Defect defect, Counters& counters, Workload workload = Workload::kPages)
+      : random_(seed), defect_(defect), workload_(workload), counters_(counters) {}
 
   void run() {
     const TimePoint fault_end = now_ + kFaultDuration;
     for (; now_ < std::max(fault_end, healthy_time_) + 2 * kMaxHealthyWait; now_ += kTick) {
       const bool has_load = now_ < fault_end;
       if (has_load) inject_faults();
+      if (workload_ == Workload::kPagesAndLocks && draw(500)) change_users();
       deliver_messages();
       for (size_t client = 0; client < kClientCount; ++client) {
         for (size_t file = 0; file < kFileCount; ++file) {
@@ -193,6 +226,14 @@ class Simulation {
     if (now_ >= service_start_ && draw(4000)) replace_server();
   }
 
+  void change_users() {
+    const size_t index = random_() % kFileCount;
+    for (Client& client : clients_) {
+      client.files[index].uses_lock = draw(2);
+      client.files[index].uses_pages = draw(4);
+    }
+  }
+
   // A restart, a failover and a move all keep the stored records, and lose the rest. A move also
   // passes on for how long each holder has been silent.
   void replace_server() {
@@ -200,8 +241,10 @@ class Simulation {
     std::set<SessionKey> holders;
     for (StoredFile& file : files_) {
       if (defect_ == Defect::kLeasesLostAtRestart) file.locks.Clear();
-      for (const pb::LockHolder& holder : file.locks.holders())
+      for (const pb::LockHolder& holder : file.locks.holders()) {
         holders.insert(get_session_key(holder));
+        counters_.surviving_delegation_count += is_delegated(holder) ? 1 : 0;
+      }
     }
     counters_.surviving_lease_count += holders.size();
     UnrenewedDurations durations;
@@ -251,7 +294,7 @@ class Simulation {
   void record_fence(size_t client, size_t file) {
     MountedFile& mounted = clients_[client].files[file];
     expect(mounted.token == 0 || now_ >= mounted.expiry, Violation::kUnfairRefusal);
-    mounted.is_fenced = true;
+    mounted.is_fenced = mounted.is_lock_fenced = true;
     files_[file].page.published_writes[client] = {};
     ++counters_.fence_count;
   }
@@ -269,18 +312,33 @@ class Simulation {
     ++stored.data_version;
   }
 
-  std::optional<bool> set_lease(Call& call) {
+  // For kSetLease and kSetLock.
+  std::optional<bool> set_lock(Call& call) {
     const SessionKey session = make_session(call.client);
     pb::LockRecord record = files_[call.file].locks;
     if (call.token != 0 && get_lock_token(record, session) != call.token) return false;
     if (call.token == 0) remove_locks(record, session);
-    pb::FileLock lock;
-    lock.set_kind(pb::LOCK_KIND_LEASE);
-    lock.set_mode(call.mode);
-    EXPECT_OK(apply_lock(record, session, lock, ++last_token_,
-                         std::bind_front(&Simulation::is_alive, this, call.file)));
-    if (call.mode != pb::LOCK_MODE_UNLOCKED && !await_lease(call, record, FileAccess::kLock))
-      return std::nullopt;
+    const bool is_lease = call.method == Method::kSetLease;
+    const bool awaits_leases = call.mode != pb::LOCK_MODE_UNLOCKED &&
+                               (is_lease || defect_ != Defect::kNoRecallOfDelegation);
+    if (awaits_leases && !await_lease(call, record, FileAccess::kFindLocks)) return std::nullopt;
+    std::optional<SessionKey> dead_holder;
+    const auto check_holder = [&](const SessionKey& holder) {
+      if (!is_alive(call.file, holder)) dead_holder = holder;
+      return dead_holder != holder;
+    };
+    if (call.transferred_mode) {
+      EXPECT_OK(apply_lock(record, session, make_lock(pb::LOCK_KIND_FLOCK, *call.transferred_mode),
+                           0, check_holder));
+    }
+    call.has_conflict = !apply_lock(
+        record, session, make_lock(is_lease ? pb::LOCK_KIND_LEASE : pb::LOCK_KIND_FLOCK, call.mode),
+        ++last_token_, check_holder);
+    if (call.has_conflict) return true;
+    if (awaits_leases && !await_lease(call, record, FileAccess::kLock)) return std::nullopt;
+    if (dead_holder) record_fence(get_client(*dead_holder), call.file);
+    call.is_delegated = call.requests_delegation && delegate_locks(record, session);
+    if (call.token == 0) clients_[call.client].files[call.file].is_lock_fenced = false;
     files_[call.file].locks = record;
     call.token = get_lock_token(record, session);
     call.token != 0 ? holds_->hold_locks(make_key(call.file), session, now_)
@@ -296,7 +354,7 @@ class Simulation {
   std::optional<bool> execute_call(Call& call) {
     StoredFile& file = files_[call.file];
     const SessionKey session = make_session(call.client);
-    if (call.method == Method::kSetLease) return set_lease(call);
+    if (call.method == Method::kSetLease || call.method == Method::kSetLock) return set_lock(call);
     if (call.method == Method::kRenewHold) {
       return get_lock_token(file.locks, session) == call.token &&
              holds_->renew_locks(make_key(call.file), session, now_);
@@ -366,24 +424,50 @@ class Simulation {
 
   // The daemon.
 
-  void start_lease_call(size_t client, size_t file, Action action, pb::LockMode mode) {
-    Call& call = start_call(client, file, Method::kSetLease);
-    call.action = action;
-    call.mode = mode;
+  Call& queue_lock_call(size_t client, size_t index, Method method, pb::LockMode mode) {
+    return clients_[client].files[index].lock_calls.emplace_back(
+        Call{.client = client, .file = index, .method = method, .mode = mode});
   }
 
-  void handle_reply(const Call& call) {
+  void start_lease_call(size_t client, size_t index, Action action, pb::LockMode mode) {
+    const MountedFile& file = clients_[client].files[index];
+    Call& call = queue_lock_call(client, index, Method::kSetLease, mode);
+    call.action = action;
+    if (action != Action::kRelease || !file.lease.is_delegated()) return;
+    const bool transfers_lock = file.has_lock && defect_ != Defect::kNoLockTransfer;
+    call.transferred_mode = transfers_lock ? pb::LOCK_MODE_EXCLUSIVE : pb::LOCK_MODE_UNLOCKED;
+    counters_.transferred_lock_count += transfers_lock ? 1 : 0;
+  }
+
+  void send_lock_call(MountedFile& file) {
+    if (file.has_sent_lock_call || file.lock_calls.empty()) return;
+    Call call = std::move(file.lock_calls.front());
+    file.lock_calls.pop_front();
+    call.token = file.token;
+    if (call.token == 0 && call.mode != pb::LOCK_MODE_EXCLUSIVE) return finish_unlock(call, file);
+    call.start_time = now_;
+    call.due_time = draw_arrival_time();
+    calls_.push_back(std::move(call));
+    file.has_sent_lock_call = true;
+  }
+
+  void handle_reply(Call& call) {
     MountedFile& file = clients_[call.client].files[call.file];
-    const bool is_lost = !*call.has_succeeded && call.token == file.token;
+    // The last unlock also ends the token.
+    const bool is_lost = !*call.has_succeeded && call.token == file.token &&
+                         (call.method != Method::kRenewHold || !file.has_sent_lock_call);
     if (is_lost) {
       file.token = 0;
       file.lease.surrender();
+      counters_.lost_lock_count += file.has_lock ? 1 : 0;
+      if (file.has_lock && !file.is_lock_request_sent) file.lock_request_time.reset();
+      file.has_lock = false;
     }
     if (call.method == Method::kRenewHold) {
       if (*call.has_succeeded && call.token == file.token)
         file.expiry = std::max(file.expiry, call.start_time + HoldTable::kHoldDuration);
-    } else if (call.method == Method::kSetLease) {
-      handle_lease_reply(call, file);
+    } else if (call.method == Method::kSetLease || call.method == Method::kSetLock) {
+      handle_lock_reply(call, file);
     } else {
       file.queue.pop_front();
       file.has_sent_write = false;
@@ -397,11 +481,66 @@ class Simulation {
     }
   }
 
-  void handle_lease_reply(const Call& call, MountedFile& file) {
-    if (*call.has_succeeded) file.token = call.token;
-    if (call.action != Action::kAcquire) return file.lease.finish_action(call.action);
-    file.expiry = call.start_time + HoldTable::kHoldDuration;
-    file.renewal_time = call.start_time + kRenewalInterval;
+  // Or a downgrade.
+  static void finish_unlock(const Call& call, MountedFile& file) {
+    call.method == Method::kSetLease ? file.lease.finish_action(call.action)
+                                     : finish_lock_request(file);
+  }
+
+  static void finish_lock_request(MountedFile& file) {
+    file.lock_request_time.reset();
+    file.is_lock_request_sent = false;
+  }
+
+  void grant_lock(size_t client, size_t index) {
+    MountedFile& file = clients_[client].files[index];
+    for (const Client& other : clients_) {
+      const MountedFile& holder = other.files[index];
+      expect(file.is_lock_fenced || !holder.has_lock || holder.is_lock_fenced,
+             Violation::kDoubleLock);
+    }
+    file.has_lock = true;
+  }
+
+  void serve_lock_request(size_t client, size_t index) {
+    MountedFile& file = clients_[client].files[index];
+    check_wait(*file.lock_request_time);
+    if (file.lease.grants_locks()) {
+      expect(!file.is_lock_fenced, Violation::kDoubleLock);
+      file.has_lock ? void(file.has_lock = false) : grant_lock(client, index);
+      file.lease.record_local_lock(now_);
+      finish_lock_request(file);
+      ++counters_.local_lock_count;
+    } else if (!file.lease.is_delegated()) {
+      const bool is_unlock = std::exchange(file.has_lock, false);
+      queue_lock_call(client, index, Method::kSetLock,
+                      is_unlock ? pb::LOCK_MODE_UNLOCKED : pb::LOCK_MODE_EXCLUSIVE)
+          .requests_delegation = !is_unlock && file.lease.request_delegation(now_);
+      file.is_lock_request_sent = true;
+    }
+  }
+
+  void handle_lock_reply(Call& call, MountedFile& file) {
+    file.has_sent_lock_call = false;
+    if (*call.has_succeeded && !call.has_conflict && (call.token == 0 || file.token != 0 ||
+                                                      call.mode == pb::LOCK_MODE_EXCLUSIVE)) {
+      file.token = call.token;
+    }
+    if (call.mode != pb::LOCK_MODE_EXCLUSIVE) return finish_unlock(call, file);
+    if (!*call.has_succeeded) {  // It is repeated without the lost token.
+      call.has_succeeded.reset();
+      call.stage = Call::Stage::kRequest;
+      return file.lock_calls.push_front(std::move(call));
+    }
+    if (!call.has_conflict) {
+      file.expiry = std::max(file.expiry, call.start_time + HoldTable::kHoldDuration);
+      file.renewal_time = call.start_time + kRenewalInterval;
+    }
+    if (call.method == Method::kSetLock) {
+      if (!call.has_conflict) grant_lock(call.client, call.file);
+      if (call.requests_delegation) file.lease.handle_delegation_reply(call.is_delegated, now_);
+      return finish_lock_request(file);
+    }
     file.is_fenced = get_lock_token(files_[call.file].locks, make_session(call.client)) == 0;
     file.lease.handle_grant(call.data_version, now_);
   }
@@ -512,8 +651,11 @@ class Simulation {
 
   void run_daemon(size_t client, size_t index, bool has_load) {
     MountedFile& file = clients_[client].files[index];
-    file.lease.advance_time(now_,
-                            defect_ == Defect::kNoExpiryAtClient ? TimePoint::max() : file.expiry);
+    const bool ignores_expiry = defect_ == Defect::kNoExpiryAtClient ||
+                                (defect_ == Defect::kNoExpiryOfDelegation && file.lease.is_absent());
+    file.lease.advance_time(now_, ignores_expiry ? TimePoint::max() : file.expiry);
+    if (!has_load && file.has_lock && !file.lock_request_time) file.lock_request_time = now_;
+    if (file.lock_request_time && !file.is_lock_request_sent) serve_lock_request(client, index);
     if (file.write_back && now_ >= file.write_back->arrival_time)
       serve_write_back(clients_[client], file);
     if (file.fault_user) serve_fault(client, index);
@@ -527,6 +669,7 @@ class Simulation {
       if (is_finished) file.lease.finish_action(action);
       return is_finished;
     });
+    send_lock_call(file);
     if (!file.queue.empty() && !file.has_sent_write && draw(3)) {
       file.has_sent_write = true;
       start_call(client, index, file.queue.front().first).page = file.queue.front().second;
@@ -560,7 +703,10 @@ class Simulation {
   void run_program(size_t client, size_t index) {
     MountedFile& file = clients_[client].files[index];
     const bool is_frozen = now_ < clients_[client].freeze_end;
+    if ((file.has_lock || file.uses_lock) && !file.lock_request_time && draw(10))
+      file.lock_request_time = now_;
     if (draw(100)) start_write_back(client, file);
+    if (!file.uses_pages) return;
     if (file.write_back) return;  // The kernel makes stores, fills and writes wait for it.
     if (file.page && draw(5)) {
       store_to_page(client, index);
@@ -581,7 +727,7 @@ class Simulation {
       for (size_t index = 0; index < kFileCount; ++index) {
         const MountedFile& file = clients_[client].files[index];
         const Page& stored = files_[index].page;
-        expect(file.lease.is_absent() && file.queue.empty(), Violation::kStall);
+        expect(!file.lease.has_tenure() && file.queue.empty() && file.token == 0, Violation::kStall);
         expect(stored.writes[client] == file.write_count &&
                    (stored.stores[client] == file.store_count || file.has_refusal),
                Violation::kSilentLoss);
@@ -591,6 +737,7 @@ class Simulation {
 
   std::mt19937_64 random_;
   const Defect defect_;
+  const Workload workload_;
   Counters& counters_;
   TimePoint now_{1h};
   TimePoint healthy_time_;  // When the last fault ends.
@@ -619,6 +766,30 @@ TEST(LeaseSimulation, KeepsEveryStoreOrRefusesItAndNeverStalls) {
   EXPECT_GT(counters.accepted_late_write_back_count, 0);
   EXPECT_GT(counters.refused_late_write_back_count, 0);
   EXPECT_GT(counters.surviving_lease_count, 0);
+}
+
+TEST(LeaseSimulation, GrantsEachLockToOneClientAndNeverStalls) {
+  Counters counters;
+  run_seeds(200, [&](uint64_t seed) {
+    Simulation(seed, Defect::kNone, counters, Workload::kPagesAndLocks).run();
+    EXPECT_EQ(counters.violations, std::set<Violation>());
+  });
+  EXPECT_GT(counters.local_lock_count, 10'000);
+  EXPECT_GT(counters.transferred_lock_count, 0);
+  EXPECT_GT(counters.lost_lock_count, 0);
+  EXPECT_GT(counters.surviving_delegation_count, 0);
+}
+
+TEST(LeaseSimulation, DetectsEachDefectOfDelegations) {
+  for (const Defect defect : {Defect::kNoLockTransfer, Defect::kNoRecallOfDelegation,
+                              Defect::kNoExpiryOfDelegation, Defect::kLeasesLostAtRestart}) {
+    Counters counters;
+    for (uint64_t seed = 0; seed < 200 && !counters.violations.contains(Violation::kDoubleLock);
+         ++seed) {
+      Simulation(seed, defect, counters, Workload::kPagesAndLocks).run();
+    }
+    EXPECT_TRUE(counters.violations.contains(Violation::kDoubleLock)) << std::to_underlying(defect);
+  }
 }
 
 TEST(LeaseSimulation, DetectsEachDefect) {
