@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "runtime/socket.h"
+
 namespace cellfs::rpc {
 namespace {
 
@@ -166,6 +168,7 @@ Result<size_t> Transport::send(size_t max_payload_size) {
   const size_t size = std::max<ssize_t>(result, 0);
   is_writable_ = size > 0;
   if (!is_writable_) {
+    adapt_unsent_limit(socket_);
     seal_size_ = std::max(seal_size_ / 2, kMaxRecordContentBytes);
   } else if (size >= seal_size_) {
     seal_size_ = std::min(2 * seal_size_, kChunkBytes);

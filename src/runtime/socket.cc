@@ -7,8 +7,10 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
+#include <fstream>
 
 #include "base/cell_config.h"
 
@@ -23,7 +25,9 @@ constexpr int kKeepaliveIdleSeconds = 300;
 // larger.
 constexpr int kMaxSegmentBytes = 32'700;
 // Unsent bytes beyond this stay in the process, where urgent frames can overtake them.
-constexpr int kMaxUnsentBytes = 32 * 1024;
+constexpr int kMinUnsentLimit = 32 * 1024;
+constexpr int kMaxUnsentLimit = 512 * 1024;
+constexpr int kMaxSendBufferBytes = 16 * 1024 * 1024;
 
 // The port has the same offset in IPv4 and IPv6 addresses.
 in_port_t& get_port_field(SocketAddress& address) {
@@ -34,13 +38,35 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
 
+tcp_info get_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// Autotuning stops at tcp_wmem, of which two thirds are in flight: by default, 135 MiB/s over a
+// round trip of 20 ms. Returns whether net.core.wmem_max allows more. The buffer holds no backlog,
+// because the unsent bytes have their own limit.
+bool can_exceed_autotuned_send_buffer() {
+  int64_t minimum = 0;
+  int64_t initial = 0;
+  int64_t autotuned = 0;
+  int64_t requested = 0;
+  return std::ifstream("/proc/sys/net/ipv4/tcp_wmem") >> minimum >> initial >> autotuned &&
+         std::ifstream("/proc/sys/net/core/wmem_max") >> requested &&
+         2 * std::min<int64_t>(requested, kMaxSendBufferBytes) > autotuned;
+}
+
 // Accepted sockets inherit these options from their listener.
 Result<FileDescriptor> create_socket(int family) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return make_system_error(errno, "create a socket");
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMinUnsentLimit);
+  static const bool sets_send_buffer = can_exceed_autotuned_send_buffer();
+  if (sets_send_buffer) set_option(socket, SOL_SOCKET, SO_SNDBUF, kMaxSendBufferBytes);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   return socket;
@@ -123,10 +149,15 @@ size_t get_unread_size(int socket) {
   return size;
 }
 
+void adapt_unsent_limit(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket.get());
+  const int64_t in_flight_bytes = int64_t{info.tcpi_unacked} * info.tcpi_snd_mss;
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+             std::clamp<int64_t>(in_flight_bytes / 4, kMinUnsentLimit, kMaxUnsentLimit));
+}
+
 Duration get_min_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = get_tcp_info(socket);
   return info.tcpi_min_rtt == UINT32_MAX ? 0us : info.tcpi_min_rtt * 1us;
 }
 

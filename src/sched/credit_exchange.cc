@@ -32,6 +32,7 @@ void CreditExchange::record_turn(TimePoint arrival_time, TimePoint poll_time, bo
 }
 
 std::optional<Credits> CreditExchange::exchange_credits(TimePoint now) {
+  if (ledger_.take_activity()) record_activity(now);
   request_admission(get_speculative_credit());
   admit_connections(gate_, now, this);
   if (const auto report = ledger_.take_report()) connection_.submit_report(*report);

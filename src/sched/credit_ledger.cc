@@ -16,6 +16,7 @@ constexpr int64_t kMaxBacklogBytes = int64_t{1} << 50;
 }  // namespace
 
 void CreditLedger::record_call(int64_t byte_count) {
+  is_active_ = true;
   admitted_call_count_ = std::max(admitted_call_count_, ++report_.used.call_count);
   countable_cpu_time_ = kLoopBurst;
   if (++recent_call_count_ == 2 * kMaxGrantCallCount) {
@@ -64,10 +65,12 @@ void CreditLedger::record_probe_departure(TimePoint now) {
   }
 }
 
-bool CreditLedger::record_probe_return(TimePoint arrival_time, Duration base_round_trip) {
+bool CreditLedger::record_probe_return(TimePoint arrival_time, Duration min_round_trip) {
   if (probes_.empty()) return false;
   const auto& [probe, departure_time] = probes_.front();
   const Duration round_trip = arrival_time - departure_time.value_or(probe.send_time);
+  const Duration base_round_trip =
+      base_round_trip_.record_probe(round_trip, min_round_trip, probe.is_unqueued);
   const Duration delay = std::max<Duration>(round_trip - base_round_trip, 0s);
   report_.confirmations.push_back({probe, {probe.send_time, base_round_trip, delay}});
   probes_.erase(probes_.begin());
@@ -130,6 +133,7 @@ std::optional<CreditReport> CreditLedger::take_report() {
 }
 
 bool CreditLedger::apply_grant(const Grant& grant) {
+  is_active_ |= grant.input.exceeds(granted_) || grant.output_bytes > granted_output_bytes_;
   granted_ = get_maximum(granted_, grant.input);
   granted_output_bytes_ = std::max(granted_output_bytes_, grant.output_bytes);
   if (grant.probe && !probes_.empty() &&

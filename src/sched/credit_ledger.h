@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+
+#include "sched/base_round_trip.h"
 #include "sched/credits.h"
 
 namespace cellfs::sched {
@@ -25,7 +28,9 @@ class CreditLedger {
   // is no delay of the link.
   void record_probe_departure(TimePoint now);
   // The oldest probe has returned at `arrival_time`. False if there is none.
-  bool record_probe_return(TimePoint arrival_time, Duration base_round_trip);
+  bool record_probe_return(TimePoint arrival_time, Duration min_round_trip);
+  // Whether a call has begun, or bytes have been granted, since the last time.
+  bool take_activity() { return std::exchange(is_active_, false); }
 
   // Admission stays at most `call_count` ahead of the calls that have arrived.
   void set_call_window(int64_t call_count) {
@@ -71,6 +76,7 @@ class CreditLedger {
 
   CreditReport report_;
   bool needs_report_ = false;
+  bool is_active_ = false;
   bool is_silent_ = false;  // The oldest probe is overdue.
   bool is_busy_ = true;     // As a client assumes before the first limit.
   Duration recent_cpu_time_{0};
@@ -83,6 +89,7 @@ class CreditLedger {
   Credits limit_;
   Credits highest_limit_;
   std::vector<SentProbe> probes_;
+  BaseRoundTrip base_round_trip_;
 };
 
 }  // namespace cellfs::sched

@@ -125,6 +125,12 @@ bool CreditPool::is_contended(const Member& member) const {
          std::ranges::any_of(lane.callers, is_other);
 }
 
+void CreditPool::update_sole_user(Route& route, TimePoint now) {
+  const bool has_sole_user = sole_user_.has_sole_user(now);
+  link_window_.set_sole_user(has_sole_user);
+  route.window.set_sole_user(has_sole_user);
+}
+
 void CreditPool::apply_confirmation(Route& route, const Confirmation& confirmation, TimePoint now) {
   const auto& [probe, sample] = confirmation;
   // When this many users wait, a short delay is worth less than the last part of the capacity.
@@ -149,6 +155,7 @@ std::optional<Grant> CreditPool::apply_report(Member& member, const CreditReport
   Route& route = *member.route_;
   assign_user(member, report.is_maintenance ? &maintenance_ : route.user_lane.user, now);
   User& user = *member.user_;
+  update_sole_user(route, now);
   for (const Confirmation& confirmation : report.confirmations)
     apply_confirmation(route, confirmation, now);
   queue_.charge(user.flow, report.cost);
@@ -259,7 +266,8 @@ Grant CreditPool::issue_grant(Member& member, LinkWindow& window, TimePoint now)
 
 Probe CreditPool::start_probe(Route& route, TimePoint now) {
   route.unanswered_probe_time = std::min(route.unanswered_probe_time, now);
-  return {now, link_window_.start_probe(), light_window_.start_probe(), route.window.start_probe()};
+  return {now, link_window_.start_probe(), light_window_.start_probe(), route.window.start_probe(),
+          sole_user_.has_sole_user(now) && route.window.is_nearly_empty(now) && link_window_.is_nearly_empty(now)};
 }
 
 }  // namespace cellfs::sched

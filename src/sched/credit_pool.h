@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "sched/credits.h"
 #include "sched/fair_queue.h"
+#include "sched/sole_user.h"
 
 namespace cellfs::sched {
 
@@ -26,6 +27,7 @@ class CreditPool {
     Credits get_allowance() const;  // The speculative credit.
     bool has_spare_capacity() const { return !was_delayed_ && get_allowance().call_count > 0; }
     bool is_over_share() const { return user_->is_over_share; }
+    void record_activity(TimePoint now) const { pool_->sole_user_.record_activity(route_, now); }
     // Returns the new total of the member's user. See CpuGate::record_usage.
     Duration add_contended_cpu_time(Duration time) const {
       return Duration(route_->user_lane.user->contended_cpu_time_ns += time / 1ns);
@@ -108,6 +110,7 @@ class CreditPool {
   // Whether new calls of `member` would add to too many waiting replies.
   bool must_await_replies(const Member& member) const;
   void apply_confirmation(Route& route, const Confirmation& confirmation, TimePoint now);
+  void update_sole_user(Route& route, TimePoint now);
   bool can_bypass_queue(const Member& member, TimePoint now) const;
   Grant issue_grant(Member& member, LinkWindow& window, TimePoint now);
   Probe start_probe(Route& route, TimePoint now);
@@ -137,6 +140,7 @@ class CreditPool {
   alignas(64) std::atomic<int64_t> member_count_ = 0;
   std::atomic<bool> is_link_slow_ = false;
   std::atomic<bool> is_congested_ = false;
+  SoleUserDetector sole_user_;
 };
 
 }  // namespace cellfs::sched

@@ -36,6 +36,7 @@ struct Probe {
   int64_t link_position = 0;
   int64_t light_position = 0;
   int64_t route_position = 0;
+  bool is_unqueued = false;  // Its user was alone, and had next to nothing in flight.
 };
 
 struct Confirmation {

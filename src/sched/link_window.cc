@@ -12,6 +12,8 @@ constexpr Duration kLowJitter = 1ms;
 constexpr int kDrainRoundCount = 4;
 constexpr Duration kMaxLocalRoundTrip = 2ms;
 constexpr Duration kSlowLinkDrainDelay = 200ms;
+// With fewer, a large window leaves in bursts, whose own delay keeps it from growing.
+constexpr int kSoleUserProbesPerWindow = 16;
 
 }  // namespace
 
@@ -27,7 +29,9 @@ Duration LinkWindow::get_path_jitter(Duration base_round_trip) const {
 
 bool LinkWindow::is_congested(const DelaySample& sample) const {
   const Duration jitter = std::max(jitter_, get_path_jitter(sample.base_round_trip));
-  return sample.delay > kCongestionDelay + 2 * jitter;
+  // Without speculative credit, a sole reader's next calls would wait for its last reply.
+  const Duration intended_delay = has_sole_user_ && !is_on_slow_link() ? get_target_delay() : 0s;
+  return sample.delay > intended_delay + kCongestionDelay + 2 * jitter;
 }
 
 int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
@@ -54,12 +58,12 @@ void LinkWindow::record_issue(int64_t size, TimePoint now) {
 
 bool LinkWindow::needs_probe(TimePoint now) const {
   const int64_t unprobed_size = position_ - std::max(probed_position_, get_confirmed_position(now));
-  return kGrantsPerWindow * unprobed_size >= get_size();
+  return (has_sole_user_ ? kSoleUserProbesPerWindow : kGrantsPerWindow) * unprobed_size >= get_size();
 }
 
 // The bytes of a full window can reach the link a round late, and most samples of a round were sent
 // in the round before it. With fewer nearly empty rounds, the window's own queue counts as jitter.
-void LinkWindow::update_jitter(Duration base_round_trip) {
+void LinkWindow::update_jitter() {
   const bool is_nearly_empty = 2 * round_peak_size_ <= get_min_size();
   empty_round_count_ = is_nearly_empty ? std::min(empty_round_count_ + 1, kDrainRoundCount) : 0;
   if (empty_round_count_ == kDrainRoundCount) {
@@ -70,8 +74,13 @@ void LinkWindow::update_jitter(Duration base_round_trip) {
     jitter_ = std::min(jitter_, kCongestionDelay);
     idle_delay_ += (delay_ - idle_delay_) / 2;
     delayed_round_count_ = 0;
-  } else if (delay_ > std::max(kLowJitter, base_round_trip / 2)) {
-    ++delayed_round_count_;
+  } else if (delay_ > std::max(kLowJitter, base_round_trip_ / 2)) {
+    // A sole user's queue is intended. If even the smallest window has it, a drain is urgent.
+    if (!has_sole_user_ || is_on_slow_link()) {
+      ++delayed_round_count_;
+    } else if (size_ == get_min_size()) {
+      delayed_round_count_ += kJitterIntervalInRounds / kDrainRoundCount;
+    }
   }
 }
 
@@ -87,8 +96,12 @@ void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample
   past_delay_ = std::min(std::max(delay_, past_delay_ * 3 / 4), kMaxPastDelay);
   delay_ = std::exchange(round_delay_sum_, 0s) / std::exchange(round_sample_count_, 0);
   if (main_window_ == nullptr) update_capacity(now);
-  if (!is_draining()) resize(sample.base_round_trip);
-  if (main_window_ == nullptr) update_jitter(sample.base_round_trip);
+  // The path has become longer, which has looked like jitter until now.
+  if (has_sole_user_)
+    idle_delay_ -= std::clamp<Duration>(sample.base_round_trip - base_round_trip_, 0s, idle_delay_);
+  base_round_trip_ = sample.base_round_trip;
+  if (!is_draining()) resize();
+  if (main_window_ == nullptr) update_jitter();
   round_start_time_ = now;
   round_peak_size_ = position_ - confirmed_position_;
 }
@@ -103,19 +116,34 @@ void LinkWindow::update_capacity(TimePoint now) {
     delayed_round_count_ = kJitterIntervalInRounds;
 }
 
-void LinkWindow::resize(Duration base_round_trip) {
+Duration LinkWindow::get_target_delay() const {
   const Duration jitter = get_main_window().jitter_;
   // Low jitter is mostly the queue of the light users' own bursts, so it gets little margin.
   const Duration allowed_delay =
       is_tolerant_ ? kTolerantDelayFactor * (kLowJitter + jitter)
                    : kTargetLinkDelay + std::max(jitter / 2, 3 * jitter - 2 * kLowJitter);
   // Over a long path, grants leave in bursts, which delay each other.
-  const Duration target_delay = std::max(
-      allowed_delay, base_round_trip / 2 + 2 * get_main_window().get_path_jitter(base_round_trip));
+  const Duration path_delay =
+      base_round_trip_ / 2 + 2 * get_main_window().get_path_jitter(base_round_trip_);
+  return std::max(allowed_delay, path_delay + (has_sole_user_ ? kSoleUserLinkDelay : 0s));
+}
+
+void LinkWindow::set_sole_user(bool has_sole_user) {
+  if (has_sole_user_ == has_sole_user) return;
+  const Duration previous_target = get_target_delay();
+  has_sole_user_ = has_sole_user;
+  if (has_sole_user) return;
+  const double ratio = to_seconds(base_round_trip_ + get_target_delay()) /
+                       to_seconds(base_round_trip_ + previous_target);
+  size_ = std::max(static_cast<int64_t>(std::min(size_, round_peak_size_) * ratio), get_min_size());
+}
+
+void LinkWindow::resize() {
+  const Duration target_delay = get_target_delay();
   // The factor that would bring the delay to its target. A change shows one round late, so each
   // round makes half of it.
   const double ratio =
-      to_seconds(base_round_trip + target_delay) / to_seconds(base_round_trip + delay_ + 1ns);
+      to_seconds(base_round_trip_ + target_delay) / to_seconds(base_round_trip_ + delay_ + 1ns);
   double size = size_;
   if (delay_ > target_delay) {
     size = std::min(size_, round_peak_size_) * (1 + ratio) / 2;
@@ -128,7 +156,7 @@ void LinkWindow::resize(Duration base_round_trip) {
   }
   // A slow link has rounds without a queue, from which the window would grow far beyond it.
   if (is_on_slow_link()) {
-    const Duration duration = std::max(base_round_trip + target_delay, kCongestionDelay);
+    const Duration duration = std::max(base_round_trip_ + target_delay, kCongestionDelay);
     size = std::min(size, get_capacity().get_bytes_per_second() * to_seconds(duration));
   }
   size_ = std::clamp(static_cast<int64_t>(size), get_min_size(), kMaxWindowBytes);

@@ -27,11 +27,16 @@ class LinkWindow {
 
   // A tolerant window has the light users' target delay.
   void set_tolerant(bool is_tolerant) { is_tolerant_ = is_tolerant; }
+  // So that a sole user fills the link, it has a higher target. It shrinks at once when that ends.
+  void set_sole_user(bool has_sole_user);
 
   int64_t get_free_size(TimePoint now) const {
     return get_size() - position_ + get_confirmed_position(now);
   }
   bool is_open(TimePoint now) const { return get_free_size(now) > 0; }
+  bool is_nearly_empty(TimePoint now) const {
+    return 2 * (position_ - get_confirmed_position(now)) <= get_min_size();
+  }
   TimePoint get_sample_time() const { return sample_time_; }  // Of the last confirmation.
   TimePoint get_confirmed_send_time() const { return confirmed_send_time_; }
   int64_t get_size() const { return is_draining() ? get_min_size() / 4 : size_; }
@@ -61,16 +66,19 @@ class LinkWindow {
   // A route's delay may be that of a client which lacks CPU time, so its minimum size is fixed.
   bool is_on_slow_link() const { return scope_ == Scope::kLink && !get_capacity().is_fast(); }
   int64_t get_min_size() const;
-  void update_jitter(Duration base_round_trip);
+  void update_jitter();
   Duration get_path_jitter(Duration base_round_trip) const;
   int64_t get_confirmed_position(TimePoint now) const;
   void advance_confirmed_position(int64_t position, TimePoint now);
   void update_capacity(TimePoint now);
-  void resize(Duration base_round_trip);
+  Duration get_target_delay() const;
+  void resize();
 
   const LinkWindow* main_window_ = nullptr;  // Measures the jitter and the capacity for this one.
   Scope scope_ = Scope::kLink;
   bool is_tolerant_ = false;
+  bool has_sole_user_ = false;
+  Duration base_round_trip_{0};  // Of the last round.
   LinkCapacity capacity_;
   int64_t size_ = get_min_size();
   Duration delay_{0};

@@ -46,6 +46,10 @@ inline constexpr double kMinHeavyLoopShare = 0.25;
 // The target grows with the jitter, which real networks have even when idle. A mutation crosses the
 // link's queue up to six times.
 inline constexpr Duration kTargetLinkDelay = 400us;
+// Added to the target once a user has been alone for kSoleUserDelay. It covers the endpoints' own
+// pauses, and only the first call of another user waits for it. See journal/lone-transfers.md.
+inline constexpr Duration kSoleUserLinkDelay = 5ms;
+inline constexpr Duration kSoleUserDelay = 1s;
 inline constexpr int kJitterIntervalInRounds = 24;
 inline constexpr int64_t kMinWindowBytes = 48 * kKiB;
 inline constexpr int64_t kMaxWindowBytes = 64 * kMiB;

@@ -328,8 +328,8 @@ class Simulation {
       return dead_holder != holder;
     };
     if (call.transferred_mode) {
-      EXPECT_OK(apply_lock(record, session, make_lock(pb::LOCK_KIND_FLOCK, *call.transferred_mode),
-                           0, check_holder));
+      const pb::FileLock lock = make_lock(pb::LOCK_KIND_FLOCK, *call.transferred_mode);
+      expect(apply_lock(record, session, lock, 0, check_holder).has_value(), Violation::kDoubleLock);
     }
     call.has_conflict = !apply_lock(
         record, session, make_lock(is_lease ? pb::LOCK_KIND_LEASE : pb::LOCK_KIND_FLOCK, call.mode),
@@ -338,6 +338,11 @@ class Simulation {
     if (awaits_leases && !await_lease(call, record, FileAccess::kLock)) return std::nullopt;
     if (dead_holder) record_fence(get_client(*dead_holder), call.file);
     call.is_delegated = call.requests_delegation && delegate_locks(record, session);
+    // The locks of the grant may be others than those that the holder takes later.
+    if (call.is_delegated && draw(2)) {
+      EXPECT_OK(apply_lock(record, session, make_lock(pb::LOCK_KIND_FLOCK, pb::LOCK_MODE_UNLOCKED),
+                           0, check_holder));
+    }
     if (call.token == 0) clients_[call.client].files[call.file].is_lock_fenced = false;
     files_[call.file].locks = record;
     call.token = get_lock_token(record, session);

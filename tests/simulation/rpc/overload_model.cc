@@ -254,7 +254,8 @@ class Simulation {
     if (!is_upload) connection.unacknowledged_size += size;
     Link& uplink = uplinks_[group.uplink_group < 0 ? connection.group_index : group.uplink_group];
     const TimePoint time = (is_upload ? uplink : link_).transmit(size, is_upload, now_);
-    schedule(time + group.round_trip / 2, [=, this, &connection, &uplink] {
+    const Duration round_trip = now_ < kStartTime + 1s ? group.round_trip : group.later_round_trip;
+    schedule(time + round_trip / 2, [=, this, &connection, &uplink] {
       schedule((is_upload ? link_ : uplink).transmit(size, is_upload, now_),
                [=, this, &connection] {
                  if (connection.is_closed) return;

@@ -118,6 +118,42 @@ TEST(OverloadSimulationTest, DistantClientGetsMostOfTheLink) {
   EXPECT_GT(results[0].bytes_per_second, 70e6);
 }
 
+ClientGroupModel make_stream(bool is_upload, Duration round_trip) {
+  return {.calls_per_second = 2000,
+          .max_pending_call_count = 16,
+          .request_bytes = is_upload ? kMiB : 100,
+          .reply_bytes = is_upload ? 100 : kMiB,
+          .round_trip = round_trip};
+}
+
+TEST(OverloadSimulationTest, SoleUserFillsTheLink) {
+  for (const bool is_upload : {false, true}) {
+    for (const Duration round_trip : {1ms, 20ms}) {
+      const auto results = simulate_overload({.bytes_per_second = 125e6, .jitter = 500us},
+                                             {make_stream(is_upload, round_trip)}, 5s);
+      EXPECT_GT(results[0].bytes_per_second, 0.8 * kPayloadFraction * 125e6);
+    }
+  }
+}
+
+TEST(OverloadSimulationTest, SoleUserFillsTheLinkAfterItsPathBecomesLonger) {
+  for (const bool is_upload : {false, true}) {
+    ClientGroupModel stream = make_stream(is_upload, 1ms);
+    stream.later_round_trip = 40ms;
+    const auto results = simulate_overload(kGigabit, {stream}, 15s);
+    EXPECT_GT(results[0].bytes_per_second, 0.8 * kPayloadFraction * 125e6);
+  }
+}
+
+TEST(OverloadSimulationTest, SoleUserYieldsAtTheFirstCallOfAnother) {
+  for (const bool is_upload : {false, true}) {
+    const ClientGroupModel others{.client_count = 20, .calls_per_second = 1000, .start_time = 1s};
+    const auto results = simulate_overload(kGigabit, {others, make_stream(is_upload, 1ms)}, 2040ms);
+    EXPECT_LT(results[0].max_latency, 10ms);
+    EXPECT_LT(results[0].p99, 3ms);  // From 20 ms after their start.
+  }
+}
+
 TEST(OverloadSimulationTest, SlowAndFrozenClientsDoNotExhaustThePool) {
   const ClientGroupModel slow_clients{.client_count = 50,
                                       .calls_per_second = 200,
