@@ -4,8 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "base/busy_error.h"
-
 namespace cellfs::fileserver {
 namespace {
 
@@ -27,12 +25,6 @@ bool excludes_access(const pb::LockHolder& holder, FileAccess access) {
 }
 
 }  // namespace
-
-std::unexpected<Error> make_parked_call_error() {
-  auto error = make_busy_error(1ms, "another client has not yet returned its lease on the file");
-  error.error().detail = kParkedCallDetail;
-  return error;
-}
 
 // Acquiring a lease is a lock, so at most one other session has one.
 LeaseCheck check_lease(pb::LockRecord& record, const SessionKey& caller, FileAccess access,

@@ -15,9 +15,6 @@ enum class FileAccess : uint8_t {
   kFindLocks,   // Waits for a delegation, whose holder's stored locks are out of date.
 };
 
-// For a call that has waited kMaxParkDuration for a lease. Its client repeats it.
-std::unexpected<Error> make_parked_call_error();
-
 struct LeaseCheck {
   std::optional<SessionKey> live_holder;  // The access must wait until it returns its lease.
   bool has_fenced_holder = false;         // An expired holder has lost its locks in the record.

@@ -1,5 +1,6 @@
 #include "fileserver/calls/reads.h"
 
+#include "base/busy_error.h"
 #include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/listing_cursor.h"
@@ -390,7 +391,9 @@ Result<> execute_call(ReadContext& context, const pb::TestLock::Request& request
     recall.set_volume_id(std::to_underlying(file.volume));
     recall.set_inode(request.inode());
     if (const auto holder = context.state.sessions.find_session(*key)) holder->send_recall(recall);
-    if (wait >= kMaxParkDuration) return make_parked_call_error();
+    // Without kParkedCallDetail, which a client of 0.6 expects only for a mutation.
+    if (wait >= kMaxParkDuration)
+      return make_busy_error(1ms, "another client has not yet returned the file's locks");
     context.awaited_file = file.inode;
   } else if (auto conflict = find_lock_conflict(record, caller, request.lock(), is_alive)) {
     *reply.mutable_conflict() = *std::move(conflict);
