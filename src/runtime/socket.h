@@ -38,8 +38,8 @@ bool is_closed_by_peer(int socket);
 std::string peek_input(int socket);
 // The bytes in the kernel's receive buffer.
 size_t get_unread_size(int socket);
-// For a socket that is full. Lets it hold a quarter as many unsent bytes as it has in flight, so that
-// a fast connection does not idle between the process's wake-ups.
+// For a socket that is full. Lets it hold a quarter as many unsent bytes as it has in flight, so
+// that a fast connection does not idle between the process's wake-ups.
 void adapt_unsent_limit(const FileDescriptor& socket);
 // The kernel's lowest measurement of the last minutes.
 Duration get_min_round_trip(int socket);

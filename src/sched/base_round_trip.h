@@ -10,7 +10,8 @@ namespace cellfs::sched {
 // has become longer, the difference would count as a queue. Not thread-safe.
 class BaseRoundTrip {
  public:
-  // Returns the base for a probe that took `round_trip`. `is_unqueued`: nobody had bytes on the link.
+  // Returns the base for a probe that took `round_trip`. `is_unqueued`: nobody had bytes on the
+  // link.
   Duration record_probe(Duration round_trip, Duration kernel_minimum, bool is_unqueued) {
     const Duration base = std::max(kernel_minimum, probed_minimum_);
     if (round_trip < base + base / 2 + kSoleUserLinkDelay) {

@@ -267,7 +267,8 @@ Grant CreditPool::issue_grant(Member& member, LinkWindow& window, TimePoint now)
 Probe CreditPool::start_probe(Route& route, TimePoint now) {
   route.unanswered_probe_time = std::min(route.unanswered_probe_time, now);
   return {now, link_window_.start_probe(), light_window_.start_probe(), route.window.start_probe(),
-          sole_user_.has_sole_user(now) && route.window.is_nearly_empty(now) && link_window_.is_nearly_empty(now)};
+          sole_user_.has_sole_user(now) && route.window.is_nearly_empty(now) &&
+              link_window_.is_nearly_empty(now)};
 }
 
 }  // namespace cellfs::sched

@@ -58,7 +58,8 @@ void LinkWindow::record_issue(int64_t size, TimePoint now) {
 
 bool LinkWindow::needs_probe(TimePoint now) const {
   const int64_t unprobed_size = position_ - std::max(probed_position_, get_confirmed_position(now));
-  return (has_sole_user_ ? kSoleUserProbesPerWindow : kGrantsPerWindow) * unprobed_size >= get_size();
+  return (has_sole_user_ ? kSoleUserProbesPerWindow : kGrantsPerWindow) * unprobed_size >=
+         get_size();
 }
 
 // The bytes of a full window can reach the link a round late, and most samples of a round were sent

@@ -117,7 +117,8 @@ TEST_F(ExclusiveLeaseTest, OtherClientsSeeTheLocksWithWhichADelegationIsReturned
   crash_server();
   move_volume();
   owner_.call<pb::RenewLease>("");
-  const auto query = other_.start_call<pb::TestLock>("inode: {} lock <mode: LOCK_MODE_SHARED>", file_);
+  const auto query =
+      other_.start_call<pb::TestLock>("inode: {} lock <mode: LOCK_MODE_SHARED>", file_);
   EXPECT_EQ(owner_.wait_for_recall().inode(), file_);
   const auto start_lock = [&](uint64_t offset) {
     return other_.start_call<pb::SetLock>(

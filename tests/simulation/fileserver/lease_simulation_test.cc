@@ -154,7 +154,7 @@ struct MountedFile {
   std::list<Call> lock_calls;  // Unsent, because they go one at a time.
   bool has_sent_lock_call = false;
   bool has_lock = false;
-  bool is_lock_fenced = false;  // Since the server began its token.
+  bool is_lock_fenced = false;                 // Since the server began its token.
   std::optional<TimePoint> lock_request_time;  // The program waits to lock or unlock.
   bool is_lock_request_sent = false;
   bool uses_pages = true;
@@ -329,7 +329,8 @@ class Simulation {
     };
     if (call.transferred_mode) {
       const pb::FileLock lock = make_lock(pb::LOCK_KIND_FLOCK, *call.transferred_mode);
-      expect(apply_lock(record, session, lock, 0, check_holder).has_value(), Violation::kDoubleLock);
+      expect(apply_lock(record, session, lock, 0, check_holder).has_value(),
+             Violation::kDoubleLock);
     }
     call.has_conflict = !apply_lock(
         record, session, make_lock(is_lease ? pb::LOCK_KIND_LEASE : pb::LOCK_KIND_FLOCK, call.mode),
@@ -527,8 +528,8 @@ class Simulation {
 
   void handle_lock_reply(Call& call, MountedFile& file) {
     file.has_sent_lock_call = false;
-    if (*call.has_succeeded && !call.has_conflict && (call.token == 0 || file.token != 0 ||
-                                                      call.mode == pb::LOCK_MODE_EXCLUSIVE)) {
+    if (*call.has_succeeded && !call.has_conflict &&
+        (call.token == 0 || file.token != 0 || call.mode == pb::LOCK_MODE_EXCLUSIVE)) {
       file.token = call.token;
     }
     if (call.mode != pb::LOCK_MODE_EXCLUSIVE) return finish_unlock(call, file);
@@ -656,8 +657,9 @@ class Simulation {
 
   void run_daemon(size_t client, size_t index, bool has_load) {
     MountedFile& file = clients_[client].files[index];
-    const bool ignores_expiry = defect_ == Defect::kNoExpiryAtClient ||
-                                (defect_ == Defect::kNoExpiryOfDelegation && file.lease.is_absent());
+    const bool ignores_expiry =
+        defect_ == Defect::kNoExpiryAtClient ||
+        (defect_ == Defect::kNoExpiryOfDelegation && file.lease.is_absent());
     file.lease.advance_time(now_, ignores_expiry ? TimePoint::max() : file.expiry);
     if (!has_load && file.has_lock && !file.lock_request_time) file.lock_request_time = now_;
     if (file.lock_request_time && !file.is_lock_request_sent) serve_lock_request(client, index);
@@ -732,7 +734,8 @@ class Simulation {
       for (size_t index = 0; index < kFileCount; ++index) {
         const MountedFile& file = clients_[client].files[index];
         const Page& stored = files_[index].page;
-        expect(!file.lease.has_tenure() && file.queue.empty() && file.token == 0, Violation::kStall);
+        expect(!file.lease.has_tenure() && file.queue.empty() && file.token == 0,
+               Violation::kStall);
         expect(stored.writes[client] == file.write_count &&
                    (stored.stores[client] == file.store_count || file.has_refusal),
                Violation::kSilentLoss);

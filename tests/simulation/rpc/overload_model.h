@@ -40,9 +40,9 @@ struct ClientGroupModel {
   Duration freeze_time = Duration::max();
   Duration round_trip = 200us;
   Duration later_round_trip = round_trip;  // From 1 s. The kernel's minimum does not rise.
-  size_t tcp_window_bytes = kGiB;  // Of each connection's replies.
-  LinkModel uplink;                // Shared by the group.
-  int uplink_group = -1;           // If set, the group uses that group's uplink.
+  size_t tcp_window_bytes = kGiB;          // Of each connection's replies.
+  LinkModel uplink;                        // Shared by the group.
+  int uplink_group = -1;                   // If set, the group uses that group's uplink.
 };
 
 struct GroupResult {
