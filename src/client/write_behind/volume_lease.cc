@@ -8,7 +8,7 @@ namespace {
 // An earlier recall shows that another client uses the volume at the same time. Each grant costs
 // that client its cache, so the attempts become rare.
 constexpr Duration kMinUsefulTenure = 1s;
-constexpr Duration kMinBackoff = 250ms;
+constexpr Duration kMinBackoff = 125ms;
 constexpr Duration kMaxBackoff = 64s;
 
 }  // namespace
@@ -22,7 +22,7 @@ void VolumeLease::request_acquisition() {
 
 void VolumeLease::delay_acquisition(TimePoint now) {
   acquisition_time_ = now + backoff_;
-  backoff_ = std::clamp(4 * backoff_, kMinBackoff, kMaxBackoff);
+  backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
 }
 
 void VolumeLease::handle_recall(TimePoint now) {
