@@ -5,6 +5,7 @@ import errno
 import fcntl
 import functools
 import itertools
+import multiprocessing
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -14,11 +15,13 @@ import pytest
 from support.backup import BackedUpVolume
 from support.cell import wait_until
 from support.identity import create_user
-from support.mappings import list_failed_writes
+from support.mappings import list_failed_writes, start_processes
 from support.mount import expect_errno, start_blocked_call
 from support.outages import pause_server
-from support.volumes import create_pair, show_volume
-from support.write_behind import describe_tree, hold_backlog, sync_directory
+from support.volumes import create_pair, show_volume, wait_for_standby
+from support.write_behind import LocalOperations, describe_tree, hold_backlog, sync_directory
+
+SEED_COUNT = int(os.environ.get("CELLFS_MOUNT_SEED_COUNT", 1))
 
 
 @pytest.fixture
@@ -65,6 +68,41 @@ def test_a_fault_of_the_server_loses_nothing(client_network, cell, start_mount, 
     sync_directory(mount.path)
     assert describe_tree(start_mount(cell, volume).path / name) == tree
     assert describe_tree(mount.path / name) == tree
+    assert cell.run_json("check", "run", "--volume", volume)["damaged"] == []
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_results_match_a_local_file_system_during_faults(client_network, cell, start_mount,
+                                                         tmp_path, seed):
+    def inject_faults():
+        cell.kill_node("file-1")
+        cell.start_node("file-1")
+        cell.run("volume", "add-standby", volume, "file-2")
+        wait_for_standby(cell, volume)
+        fail_over(cell, volume)
+        move_volume(cell, volume)
+
+    def compare_results(directory):
+        (tmp_path / directory).mkdir()
+        (mount.path / directory).mkdir()
+        expected, actual = (LocalOperations(f"{seed} {directory}", [root / directory])
+                            for root in (tmp_path, mount.path))
+        with contextlib.closing(expected), contextlib.closing(actual):
+            while not has_ended.is_set():
+                assert actual.perform_next() == expected.perform_next()
+
+    token_file = create_user(cell, "ada")
+    volume = cell.create_volume("--server", "file-1", "--owner", "ada")
+    with client_network.enter_client_machine(round_trip_s=0.01):
+        mount = start_mount(cell, volume, "--write-behind", token_file=token_file)
+        # A command that inherited an open file could wait for the link, which this process runs.
+        has_ended = multiprocessing.get_context("fork").Event()
+        with start_processes(*[(compare_results, directory) for directory in "abc"]):
+            inject_faults()
+            has_ended.set()
+        assert describe_tree(mount.path) == describe_tree(start_mount(cell, volume).path)
+        mount.stop()
+    assert not list(mount.cache_directory.glob("failed-writes/*"))
     assert cell.run_json("check", "run", "--volume", volume)["damaged"] == []
 
 

@@ -5,8 +5,26 @@ import os
 import stat
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from support.random_operations import Operations
+
 MAX_ATTEMPT_COUNT = 10
 LEASE_VALIDITY_S = 4  # A client trusts its cache for less than 5 s without a server.
+
+
+class LocalOperations(Operations):
+    """Leaves out most of the changes that need the server, so that the backlog grows."""
+
+    def allocate_range(self):
+        return self.write_data()
+
+    def set_xattr(self):
+        return self.unlink_file()
+
+    def get_xattr(self):
+        return self.make_directory()
+
+    def rename_entry(self):
+        os.rename(self.choose_path(), self.choose_path())
 
 
 def sync_directory(path):
