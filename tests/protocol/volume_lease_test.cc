@@ -91,6 +91,23 @@ TEST_F(VolumeLeaseTest, ACallerWithoutAccessNeitherWaitsNorUsesIt) {
   EXPECT_EQ(apply_batch(owner_, format_creation(0, "file")), std::nullopt);
 }
 
+TEST_F(VolumeLeaseTest, ItIsRefusedWhileAnotherMountUsesTheVolume) {
+  owner_elsewhere_.is_mount = true;
+  const auto request_lease = [&] {
+    return owner_.get_error<pb::AcquireVolumeLease>(
+        "header <requests_callback: true reply_when_durable: true>");
+  };
+  // A stalled machine can make that mount idle between the two calls.
+  wait_until([&] {
+    const uint64_t last_token = owner_.sequence;
+    owner_.call<pb::ReleaseVolumeLease>("lease_token: {}", last_token);
+    owner_elsewhere_.call<pb::GetAttributes>("inode: 1");
+    return request_lease() == ErrorCode::kLocked;
+  });
+  wait_until([&] { return !request_lease(); });
+  EXPECT_EQ(owner_elsewhere_.wait_for_invalidation().inode(), 0);
+}
+
 TEST_F(VolumeLeaseTest, InvalidBatchesAreRefused) {
   const uint64_t file = owner_.create_file(kRoot, "old");
   owner_.call<pb::SetAttributes>("inode: {} changes <size: {}>", file, kGiB);

@@ -93,7 +93,8 @@ Task<Result<>> Backlog::await_local_turn(bool may_acquire, const CallOptions& op
     const bool is_held = lease_.accepts_changes(Clock::now());
     const bool has_earlier_mutation =
         !direct_mutations_.empty() && *direct_mutations_.begin() <= last_direct_mutation;
-    if (!lease_.is_acquiring() && !(is_held && (has_earlier_mutation || log_.is_full())))
+    const bool awaits_grant = lease_.is_acquiring() && confirmation_ == nullptr;
+    if (!awaits_grant && !(is_held && (has_earlier_mutation || log_.is_full())))
       co_return is_held&& direct_mutations_.empty() ? Result<>() : make_direct_error();
     log_.request_flush();
     Task<Result<>> progress = await_progress(options);
@@ -326,6 +327,7 @@ Task<Result<>> Backlog::send_acquisition() {
   Cancellation confirmation;
   if (lease_.is_recalled() || is_shut_down_) confirmation.cancel();
   confirmation_ = &confirmation;
+  schedule_advance(Clock::now());  // Meanwhile, mutations are direct.
   options = make_call_options(confirmation);
   options.deadline = send_time + kInitialHoldDuration;
   const std::vector<InodeId> inodes = {kVolumeLeaseInode};
@@ -337,7 +339,8 @@ Task<Result<>> Backlog::send_acquisition() {
 Task<> Backlog::acquire_lease() {
   const TimePoint expiry = Clock::now() + kInitialHoldDuration;
   const Result<> result = co_await send_acquisition();
-  lease_.finish_acquisition(result ? std::optional(expiry) : std::nullopt, Clock::now());
+  lease_.finish_acquisition(result ? Result<TimePoint>(expiry) : std::unexpected(result.error()),
+                            Clock::now());
   advance();
   notify_waiters();
 }

@@ -8,7 +8,7 @@ namespace {
 // An earlier recall shows that another client uses the volume at the same time. Each grant costs
 // that client its cache, so the attempts become rare.
 constexpr Duration kMinUsefulTenure = 1s;
-constexpr Duration kMinBackoff = 125ms;
+constexpr Duration kMinBackoff = 1s;
 constexpr Duration kMaxBackoff = 64s;
 
 }  // namespace
@@ -62,11 +62,15 @@ std::optional<VolumeLease::Action> VolumeLease::take_action(TimePoint now, bool 
   }
 }
 
-void VolumeLease::finish_acquisition(std::optional<TimePoint> expiry, TimePoint now) {
+void VolumeLease::finish_acquisition(const Result<TimePoint>& expiry, TimePoint now) {
   is_acquiring_ = false;
   if (!expiry) {
     state_.finish_action(ExclusiveLease::Action::kAcquire);
-    backoff_ = std::max(backoff_, kMinUsefulTenure);
+    if (const Duration delay = expiry.error().retry_delay; delay > 0ms) {
+      acquisition_time_ = std::max(acquisition_time_, now + delay);
+      return;
+    }
+    backoff_ = std::max(backoff_, kMinBackoff);
     return delay_acquisition(now);
   }
   state_.handle_grant(0, now);

@@ -25,8 +25,8 @@ class VolumeLease {
 
   // The lease is released only while `has_backlog` is false.
   std::optional<Action> take_action(TimePoint now, bool has_backlog);
-  // Each action ends with one of these. `expiry` is empty after a failure.
-  void finish_acquisition(std::optional<TimePoint> expiry, TimePoint now);
+  // Each action ends with one of these. `expiry` is missing after a failure.
+  void finish_acquisition(const Result<TimePoint>& expiry, TimePoint now);
   void finish_renewal(std::optional<TimePoint> expiry, TimePoint now);
   void finish_release() { state_.finish_action(ExclusiveLease::Action::kRelease); }
   // When take_action can have a new result without another event.

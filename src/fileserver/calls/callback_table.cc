@@ -90,6 +90,8 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
                                  Duration time_since_change) {
   if (!grant.allows_callbacks) return false;
   const std::shared_ptr<Session>& session = grant.session;
+  if (key.inode != kWholeVolume && key.inode != kCurrentRelease)
+    session->record_use(key.volume, now);
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];
@@ -158,6 +160,20 @@ bool CallbackTable::await_invalidations(ObjectKey key, const std::shared_ptr<Bar
   const auto entry = shard.entries.find(key);
   return (entry != shard.entries.end() && await_holders(shard, entry->second, barrier, now)) ||
          is_recovering;
+}
+
+TimePoint CallbackTable::find_last_use(VolumeId volume, const Session* ignored_session) {
+  const ObjectKey key{volume, kWholeVolume};
+  Shard& shard = get_shard(key);
+  const std::scoped_lock lock(shard.mutex);
+  TimePoint use_time = TimePoint::min();
+  const auto entry = shard.entries.find(key);
+  if (entry == shard.entries.end()) return use_time;
+  for (const Holder& holder : entry->second.holders) {
+    if (holder.session.get() != ignored_session && !holder.session->is_ended())
+      use_time = std::max(use_time, holder.session->get_use_time(volume));
+  }
+  return use_time;
 }
 
 void CallbackTable::set_withdrawn(VolumeId volume, bool is_withdrawn) {

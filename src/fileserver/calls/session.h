@@ -97,6 +97,14 @@ class Session {
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
   // Returns false after recall_callbacks.
   bool add_volume_callback(VolumeId volume, TimePoint now);
+  // The last request for a callback on an inode. Concurrent calls may mix up the two values.
+  void record_use(VolumeId volume, TimePoint now) {
+    used_volume_.store(volume, std::memory_order_relaxed);
+    use_time_.store(now, std::memory_order_relaxed);
+  }
+  TimePoint get_use_time(VolumeId volume) const {
+    return used_volume_ == volume ? use_time_.load() : TimePoint::min();
+  }
   void mark_callback_required() { has_required_callback_ = true; }
   // Whether the client may have cached part of a read-write volume without a LeaseRecord.
   bool has_unrecorded_lease() const { return has_unrecorded_lease_; }
@@ -179,6 +187,8 @@ class Session {
   std::atomic<uint64_t> abandoned_sequence_ = 0;
   std::atomic<uint64_t> identity_digest_ = 0;
   std::atomic<int> pending_move_count_ = 0;
+  std::atomic<VolumeId> used_volume_ = VolumeId{};
+  std::atomic<TimePoint> use_time_ = TimePoint::min();
 
   mutable std::mutex mutex_;
   Notifier notifier_;

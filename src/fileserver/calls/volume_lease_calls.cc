@@ -22,6 +22,9 @@ constexpr uint64_t kMinAvailableBytes = 4 * kMaxBacklogBytes;
 constexpr uint64_t kMaxCredit = uint64_t{1} << 60;  // Sums of a few do not overflow.
 // Each write that a client has merged into another has taken a version.
 constexpr uint64_t kMaxVersionStep = 2 * kMaxBatchDataBytes;
+// A mount confirms the end of its callbacks only when its kernel's entries have expired, which is
+// this long after its last lookup. Changes of what it had cached would wait for that.
+constexpr Duration kMinIdleDuration = 1s;
 constexpr Duration kMaxClockSkew = 1min;
 // No file has this inode, so its waiters are only the batches that wait for their predecessors.
 constexpr InodeId kBatchOrderInode = kRootInode;
@@ -73,6 +76,18 @@ void fill_lease_status(MutationContext& context, const pb::VolumeLeaseTerms& ter
   if (const uint64_t quota = get_file_quota(context.transaction.get_metadata().settings())) {
     status.set_available_files(quota - std::min(quota, context.transaction.get_usage().file_count));
   }
+}
+
+Result<> require_idle_clients(MutationContext& context) {
+  const TimePoint idle_time =
+      context.callbacks.find_last_use(context.make_key(kWholeVolume).volume, context.session) +
+      kMinIdleDuration;
+  const TimePoint now = Clock::now();
+  if (now >= idle_time) return {};
+  return std::unexpected(
+      Error{.code = ErrorCode::kLocked,
+            .message = "another client is using the volume",
+            .retry_delay = std::chrono::ceil<std::chrono::milliseconds>(idle_time - now)});
 }
 
 // The durable records lack the latest locks, and the holds those from before a restart or a move.
@@ -172,11 +187,10 @@ class BatchExecutor {
   // Other sessions have callbacks only if they have read after the lease expired.
   Result<> report_changes(pb::ApplyChanges::Reply& reply) {
     MutationEffects& effects = context_.effects;
-    effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
-    for (const auto& [orphan, byte_count] : effects.batch_orphan_byte_counts) {
+    for (const InodeId inode : changed_inodes_) {
       pb::Invalidation& change = *effects.changes.Add();
-      change.set_inode(std::to_underlying(orphan));
-      change.set_is_orphan(true);
+      change.set_inode(std::to_underlying(inode));
+      change.set_is_orphan(effects.batch_orphan_byte_counts.contains(inode));
     }
     effects.is_resize = true;
     context_.access.forget_rights();
@@ -202,6 +216,7 @@ class BatchExecutor {
       if (is_new) previous.set_data_version(status->previous_data_version());
     }
     for (const pb::Invalidation& change : effects.changes) {
+      changed_inodes_.insert(InodeId{change.inode()});
       if (change.is_orphan())
         effects.batch_orphan_byte_counts[InodeId{change.inode()}] = effects.orphan_byte_count;
     }
@@ -210,6 +225,7 @@ class BatchExecutor {
   }
 
   MutationContext& context_;
+  std::set<InodeId> changed_inodes_;
   std::map<uint64_t, pb::Attributes> previous_attributes_;  // As far as report_status needs them.
 };
 
@@ -269,6 +285,7 @@ Result<> execute_call(MutationContext& context, const pb::AcquireVolumeLease::Re
     return make_error(ErrorCode::kNoSpace, "the partition has less than {} free bytes",
                       kMinAvailableBytes);
   }
+  TRY(require_idle_clients(context));
   TRY_ASSIGN(const std::set<InodeId> locked_files, list_foreign_locks(context));
   for (const InodeId file : locked_files) reply.add_locked_inodes(std::to_underlying(file));
 
