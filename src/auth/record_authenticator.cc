@@ -39,6 +39,16 @@ std::string RecordAuthenticator::compute_mac(const pb::Freshness& database,
   return mac;
 }
 
+bool RecordAuthenticator::verify_mac(const pb::Freshness& database, std::string_view type_name,
+                                     std::string_view bytes, std::string_view mac) const {
+  const std::string expected = compute_mac(database, type_name, bytes);
+  const size_t byte_count = std::min(mac.size(), expected.size());
+  for (size_t offset = 0; offset + kMacBytes <= byte_count; offset += kMacBytes) {
+    if (sodium_memcmp(&mac[offset], &expected[offset], kMacBytes) == 0) return true;
+  }
+  return false;
+}
+
 void RecordAuthenticator::add_macs(pb::FollowPrincipals::Reply& reply) const {
   const auto add_mac = [&](auto& record) {
     clear_mac(record);  // An imported record can have one.
@@ -53,23 +63,17 @@ void RecordAuthenticator::add_macs(pb::FollowPrincipals::Reply& reply) const {
 
 void RecordAuthenticator::remove_invalid_records(const pb::Freshness& database,
                                                  pb::ReturnPrincipals::Request& request) const {
-  const auto verify_mac = [&](auto& record) {
+  const auto verify_record = [&](auto& record) {
     const std::string mac = std::exchange(*record.mutable_mac(), {});
     // A record from a member of 0.4 has only its fields.
     const std::string bytes = record.authenticated_bytes().empty() ? record.SerializeAsString()
                                                                    : record.authenticated_bytes();
-    const std::string expected = compute_mac(database, record.GetTypeName(), bytes);
-    const size_t byte_count = std::min(mac.size(), expected.size());
-    for (size_t offset = 0; offset + kMacBytes <= byte_count; offset += kMacBytes) {
-      if (sodium_memcmp(&mac[offset], &expected[offset], kMacBytes) == 0)
-        return record.ParseFromString(bytes);
-    }
-    return false;
+    return verify_mac(database, record.GetTypeName(), bytes, mac) && record.ParseFromString(bytes);
   };
   for (pb::Principal& principal : std::exchange(*request.mutable_principals(), {})) {
-    if (verify_mac(principal)) *request.add_principals() = std::move(principal);
+    if (verify_record(principal)) *request.add_principals() = std::move(principal);
   }
-  if (!verify_mac(*request.mutable_token_keys())) request.clear_token_keys();
+  if (!verify_record(*request.mutable_token_keys())) request.clear_token_keys();
 }
 
 }  // namespace cellfs::auth

@@ -30,11 +30,13 @@ class RecordAuthenticator {
   void remove_invalid_records(const pb::Freshness& database,
                               pb::ReturnPrincipals::Request& request) const;
 
- private:
-  // The concatenation of the MACs, in the order of keys_.
+  // The concatenation of the MACs, in the order of the secrets.
   std::string compute_mac(const pb::Freshness& database, std::string_view type_name,
                           std::string_view bytes) const;
+  bool verify_mac(const pb::Freshness& database, std::string_view type_name, std::string_view bytes,
+                  std::string_view mac) const;
 
+ private:
   std::vector<std::array<unsigned char, 32>> keys_;
 };
 

@@ -50,6 +50,7 @@ class VolumeManager {
         controllers_(context_, link_, credentials),
         hourly_snapshots_(context_,
                           {settings.hourly_snapshot_interval, settings.hourly_snapshot_count}) {
+    context_.find_cached_entry = [this](VolumeId id) { return entry_cache_.get_record(id).entry; };
     peers_.set_address(config.node.name, config.node.address);
     // Mounts could not report their open files while the volume refused their calls.
     volumes_.set_resumption_observer([&files](VolumeId id) { files.start_grace_period(id); });

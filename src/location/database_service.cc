@@ -177,7 +177,7 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
         positions_.raise_store_positions(server);
       }
     }
-    return reply;
+    return add_entry_macs(database, std::move(reply));
   });
 }
 

@@ -8,6 +8,7 @@
 #include "location/replica.h"
 #include "location/reported_positions.h"
 #include "location/rollback_guard.h"
+#include "location/server_statements.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::location {
@@ -45,8 +46,10 @@ class DatabaseService {
     }
     if constexpr (std::is_same_v<Method, pb::ProposeStandbyChanges>) {
       if (auto reply = rollback_guard_.refuse_unconfirmed_takeovers(caller, request))
-        co_return *std::move(reply);
+        co_return add_entry_macs(replica_.get_database(), *std::move(reply));
     }
+    if constexpr (std::is_same_v<Method, pb::RegisterServer>)
+      CO_TRY(check_registration(replica_.get_database(), caller, *request.mutable_server()));
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
     if constexpr (std::is_same_v<Method, pb::ReportProgress>) {
@@ -55,6 +58,7 @@ class DatabaseService {
                                                           deadline));
       }
       request.clear_vouch_generation();
+      discard_forged_entries(replica_.get_database(), record_authenticator_, caller, request);
     }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
@@ -63,7 +67,8 @@ class DatabaseService {
     command.set_request(request.SerializeAsString());
     CO_TRY_ASSIGN(const std::string reply,
                   co_await execute_command(caller, std::move(command), deadline));
-    co_return rpc::Channel::parse_payload<typename Method::Reply>(reply);
+    CO_TRY_ASSIGN(auto parsed, rpc::Channel::parse_payload<typename Method::Reply>(reply));
+    co_return add_entry_macs(replica_.get_database(), std::move(parsed));
   }
 
   // Moves `call` to the replica's loop, and answers it with the result of the coroutine
@@ -77,6 +82,22 @@ class DatabaseService {
   }
 
  private:
+  // File servers cache the entries of these replies.
+  template <typename Message>
+  Message add_entry_macs(const Database& database, Message reply) const {
+    if constexpr (std::is_same_v<Message, pb::ReportProgress::Reply>) {
+      for (pb::VolumeResult& result : *reply.mutable_results()) {
+        if (result.has_volume())
+          add_entry_mac(database, record_authenticator_, *result.mutable_volume());
+      }
+    } else if constexpr (std::is_same_v<Message, pb::FollowVolumes::Reply> ||
+                         std::is_same_v<Message, pb::ProposeStandbyChanges::Reply>) {
+      for (pb::VolumeEntry& entry : *reply.mutable_volumes())
+        add_entry_mac(database, record_authenticator_, entry);
+    }
+    return reply;
+  }
+
   template <typename Request, typename Serve>
   Task<> serve_call(rpc::Call call, Request request, Serve serve) {
     const PrincipalId user = call.get_identity().user;

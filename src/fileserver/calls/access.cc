@@ -22,10 +22,10 @@ using volume::InodePtr;
 constexpr Rights kReadRights = auth::kReadRight | auth::kLookupRight;
 constexpr Rights kDataRights = auth::kReadRight | auth::kWriteRight | auth::kLockRight;
 
-// Backup hosts and servers can dump every volume, so denying them reads would protect nothing.
+// Backup hosts can dump every volume, so denying them reads would protect nothing.
 Rights get_role_rights(const auth::Identity& identity) {
   if (identity.has_role(pb::ROLE_ADMINISTRATOR)) return auth::kAllRights;
-  return identity.has_role(pb::ROLE_BACKUP) || identity.has_role(pb::ROLE_SERVER) ? kReadRights : 0;
+  return identity.has_role(pb::ROLE_BACKUP) ? kReadRights : 0;
 }
 
 // What `i` gives on one's own files. All anonymous clients are one owner, so they cannot read.
@@ -79,6 +79,8 @@ Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, Inode
 
 Result<Rights> AccessChecker::get_rights(const Inode& inode) {
   const Rights role_rights = get_role_rights(identity_);
+  // A server is in system:authuser, and owns the imported files that had no owner.
+  if (identity_.user == auth::kServerUser && role_rights == 0) return 0;
   if (role_rights == auth::kAllRights) {
     // The missing right makes the client check the creator: see client/mount_point_trust.h.
     const bool is_foreign_mount_point =

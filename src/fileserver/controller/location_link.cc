@@ -306,6 +306,9 @@ Task<> LocationLink::register_server() {
           waiter.set_value();
         }
         if (!registration_waiters_.empty()) continue;
+      } else if (reply.error().code == ErrorCode::kAccessDenied && Clock::now() >= next_time) {
+        log_error("cannot register: {}", reply.error().message);
+        next_time = Clock::now() + kRegistrationInterval;
       } else {
         log_debug("cannot register: {}", reply.error().message);
       }

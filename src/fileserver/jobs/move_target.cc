@@ -4,6 +4,7 @@
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/peer_access.h"
 #include "fileserver/standby/standby_control.h"
 #include "volume/mirrored_commit.h"
 #include "volume/size_estimate.h"
@@ -33,13 +34,13 @@ Result<> drop_earlier_rounds(volume::Transaction& transaction,
 }
 
 Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
-                                const pb::StageMove::Request& request) {
+                                const pb::StageMove::Request& request, bool is_unverified) {
   const pb::SnapshotSource& source = request.source();
   if (!local.incoming.is_usable() || local.incoming.get_state().job_id() != request.job_id()) {
     CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
     CO_TRY_ASSIGN(local.incoming,
                   create_hidden_copy(context, source, /*is_replica=*/false, request.job_id(),
-                                     request.store_id(), request.required_bytes()));
+                                     request.store_id(), request.required_bytes(), is_unverified));
   }
   const SnapshotId received = get_labelled_snapshot(*local.incoming.get_metadata(), kReceivedLabel);
   if (SnapshotId{source.snapshot_id()} <= received) co_return {};
@@ -105,6 +106,10 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  CO_TRY_ASSIGN(const bool is_unverified,
+                check_move_source(context, call, local, request.source()));
+  if (is_from_other_source(local.incoming, call))
+    CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
   if (local.standby &&
       (!local.entry || local.entry->job().id() != request.job_id() ||
        (is_moving_to_standby(*local.entry) && local.entry->standby().is_in_sync()))) {
@@ -113,7 +118,7 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   if (local.failed_job_id == request.job_id())
     co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
   CO_TRY(check_stage_order(local.get_facts(), request));
-  Result<> result = co_await receive_snapshot(context, local, request);
+  Result<> result = co_await receive_snapshot(context, local, request, is_unverified);
   if (local.standby && local.is_job_active(request.job_id()) && !result &&
       result.error().code == ErrorCode::kNoSpace) {
     co_return std::unexpected(explain_retained_standby(local.get_name(), result.error()));
@@ -157,8 +162,11 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
   LocalVolume& local = context.volumes.get_volume(VolumeId{decision.volume_id()});
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  if (local.incoming && local.entry) CO_TRY(check_sender(context, call, decision.volume_id()));
   pb::DecideMove::Reply reply;
-  switch (plan_target_action(local.get_facts(), decision)) {
+  const TargetAction action = plan_target_action(local.get_facts(), decision);
+  const StoredCopy& copy = action == TargetAction::kConfirm ? local.read_write : local.incoming;
+  switch (is_from_other_source(copy, call) ? TargetAction::kRefuse : action) {
     case TargetAction::kRefuse:
       if (decision.fencing_number() != 0 && context.closed_partition_count > 0) {
         co_return make_error(ErrorCode::kUnavailable,

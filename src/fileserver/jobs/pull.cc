@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "fileserver/jobs/cancellation.h"
+#include "fileserver/peer_access.h"
 #include "fileserver/volumes/labels.h"
 #include "volume/receiver.h"
 #include "volume/size_estimate.h"
@@ -200,6 +201,7 @@ ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc
                                                            pb::MeasureDifference::Request request) {
   call.mark_parked();
   const pb::SnapshotSource& source = request.source();
+  CO_TRY(co_await check_reader(context, call, source));
   CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(source.volume_id()));
   StoredCopy copy = source.is_replica() ? local->replica : local->read_write;
   if (source.is_standby()) copy = local->standby;
@@ -259,12 +261,13 @@ pb::VolumeDescriptor make_descriptor(const pb::SnapshotSource& source) {
 
 Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource& source,
                                       bool is_replica, uint64_t job_id, uint64_t store_id,
-                                      uint64_t required_bytes) {
+                                      uint64_t required_bytes, bool is_unverified) {
   pb::VolumeDescriptor descriptor = make_descriptor(source);
   descriptor.set_is_replica(is_replica);
   pb::CopyState state;
   state.set_phase(pb::COPY_PHASE_STAGED);
   state.set_job_id(job_id);
+  if (is_unverified) state.set_unverified_source(source.server());
   return context.volumes.create_copy(descriptor, state, store_id, required_bytes);
 }
 

@@ -60,6 +60,6 @@ pb::VolumeDescriptor make_descriptor(const pb::SnapshotSource& source);
 // An empty copy that file calls do not see.
 Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource& source,
                                       bool is_replica, uint64_t job_id = 0, uint64_t store_id = 0,
-                                      uint64_t required_bytes = 0);
+                                      uint64_t required_bytes = 0, bool is_unverified = false);
 
 }  // namespace cellfs::fileserver

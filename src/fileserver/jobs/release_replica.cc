@@ -2,6 +2,7 @@
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/jobs/transfer_permit.h"
+#include "fileserver/peer_access.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -136,6 +137,7 @@ ReplyTask<pb::StageRelease> stage_release(Context& context, rpc::Call& call,
                                           pb::StageRelease::Request request) {
   call.mark_parked();
   const pb::VolumeEntry& entry = request.entry();
+  CO_TRY(check_sender(context, call, entry.id(), request.source()));
   LocalVolume& local = context.volumes.get_volume(VolumeId{entry.id()});
   ++local.transfer_count;
   local.last_release_job_id = std::max(local.last_release_job_id, entry.job().id());

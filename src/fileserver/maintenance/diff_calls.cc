@@ -162,7 +162,7 @@ Result<> check_maintainer(Context& context, const auth::Identity& caller,
   TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(request.volume_id()));
   const auto is_caller = [&](int32_t id) { return caller.matches_principal(PrincipalId{id}); };
   const std::string& label = request.base_label();
-  if (local->entry &&
+  if (local->entry && caller.delegation != auth::Delegation::kGateway &&
       std::any_of(local->entry->maintainers().begin(), local->entry->maintainers().end(),
                   is_caller) &&
       (label.empty() || label.starts_with(kReleaseLabelPrefix))) {

@@ -1,6 +1,7 @@
 #include "base/random.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/peer_access.h"
 #include "fileserver/volumes/labels.h"
 #include "volume/mirrored_commit.h"
 
@@ -27,6 +28,15 @@ struct Dump {
 };
 
 using Dumps = std::map<uint64_t, std::shared_ptr<Dump>>;
+
+pb::SnapshotSource describe_source(const pb::OpenDump::Request& request) {
+  pb::SnapshotSource source;
+  source.set_volume_id(request.volume_id());
+  source.set_snapshot_id(request.snapshot_id());
+  source.set_is_replica(request.is_replica());
+  source.set_is_standby(request.is_standby());
+  return source;
+}
 
 Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
                                     const pb::OpenDump::Request& request) {
@@ -136,6 +146,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
 
 ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
                                   pb::OpenDump::Request request) {
+  CO_TRY(co_await check_reader(context, call, describe_source(request)));
   if (dumps->size() >= kMaxDumpCount) {
     co_return make_busy_error(20ms, fmt::format("{} dumps are open", dumps->size()));
   }

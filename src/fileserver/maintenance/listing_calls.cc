@@ -1,5 +1,6 @@
 #include "base/repeated_field.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/peer_access.h"
 #include "fileserver/volumes/labels.h"
 #include "fileserver/volumes/last_use.h"
 
@@ -120,7 +121,7 @@ size_t add_copies(Context& context, const LocalVolume& local, bool includes_snap
   return added_bytes;
 }
 
-ReplyTask<pb::ListLocalVolumes> list_volumes(Context& context, rpc::Call& /*call*/,
+ReplyTask<pb::ListLocalVolumes> list_volumes(Context& context, rpc::Call& call,
                                              pb::ListLocalVolumes::Request request) {
   CO_TRY(check_batch_size(request.volume_ids_size()));
   const auto& volumes = context.volumes.get_volumes();
@@ -135,6 +136,8 @@ ReplyTask<pb::ListLocalVolumes> list_volumes(Context& context, rpc::Call& /*call
   auto next = find_next(request.after_id());
   for (size_t page_bytes = 0; next != volumes.end() && page_bytes < kMaxPageBytes;
        next = find_next(std::to_underlying(next->first))) {
+    if (!may_inspect_volume(context, call.get_identity(), std::to_underlying(next->first)))
+      continue;
     page_bytes += add_copies(context, next->second, request.includes_snapshots(), reply);
   }
   reply.set_is_complete(next == volumes.end());

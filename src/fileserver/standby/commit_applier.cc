@@ -114,9 +114,10 @@ void CommitApplier::receive_batch(rpc::Call call, pb::ShipCommits::Request reque
   loop.post([this, batch, &loop] { apply_batch(batch, loop); });
 }
 
-void CommitApplier::begin_attachment(VolumeId id, uint64_t attachment_id, StoredCopy copy) {
+void CommitApplier::begin_attachment(VolumeId id, uint64_t attachment_id, std::string primary,
+                                     StoredCopy copy) {
   const std::scoped_lock lock(mutex_);
-  inflows_[id] = std::make_shared<Inflow>(attachment_id, std::move(copy));
+  inflows_[id] = std::make_shared<Inflow>(attachment_id, std::move(primary), std::move(copy));
 }
 
 bool CommitApplier::end_attachment(VolumeId id) {
@@ -126,11 +127,13 @@ bool CommitApplier::end_attachment(VolumeId id) {
   return !ended.empty();
 }
 
-std::shared_ptr<CommitApplier::Inflow> CommitApplier::find_inflow(const pb::ShipCommits::Run& run) {
+std::shared_ptr<CommitApplier::Inflow> CommitApplier::find_inflow(const std::string& caller,
+                                                                  const pb::ShipCommits::Run& run) {
   const std::scoped_lock lock(mutex_);
   const auto found = inflows_.find(VolumeId{run.volume_id()});
-  const bool matches =
-      found != inflows_.end() && found->second->attachment_id == run.attachment_id();
+  const bool matches = found != inflows_.end() &&
+                       found->second->attachment_id == run.attachment_id() &&
+                       found->second->primary == caller;
   return matches ? found->second : nullptr;
 }
 
@@ -140,7 +143,8 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& 
   const TimePoint queue_time = Clock::now() - sched::kQueueTimeout;
   for (int index = 0; index < batch->request.runs_size(); ++index) {
     const pb::ShipCommits::Run& message = batch->request.runs(index);
-    const auto run = std::make_shared<Run>(batch, index, find_inflow(message));
+    const auto run =
+        std::make_shared<Run>(batch, index, find_inflow(batch->call.get_identity().name, message));
     if (!run->inflow || !run->inflow->copy.is_usable()) {
       run->finish_transaction(make_detached_error(message.volume_id()));
       continue;

@@ -17,13 +17,14 @@ class CommitApplier {
  public:
   void add_handler(rpc::Server& server);
 
-  void begin_attachment(VolumeId id, uint64_t attachment_id, StoredCopy copy);
+  void begin_attachment(VolumeId id, uint64_t attachment_id, std::string primary, StoredCopy copy);
   // Returns whether there was one. No commit of it follows a later transaction of the copy.
   bool end_attachment(VolumeId id);
 
  private:
   struct Inflow {
     const uint64_t attachment_id;
+    const std::string primary;  // The only server that may ship commits.
     const StoredCopy copy;
     std::atomic<bool> has_ended = false;
     uint64_t applied_sequence = 0;  // Used only by the volume's running transaction.
@@ -31,7 +32,7 @@ class CommitApplier {
   struct Batch;
   struct Run;
 
-  std::shared_ptr<Inflow> find_inflow(const pb::ShipCommits::Run& run);
+  std::shared_ptr<Inflow> find_inflow(const std::string& caller, const pb::ShipCommits::Run& run);
   void receive_batch(rpc::Call call, pb::ShipCommits::Request request);
   void apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& loop);
 

@@ -23,6 +23,9 @@ class LeaseGrantors {
   // call.
   bool poll_primaries(TimePoint now);
 
+  // The primary's server, of a link whose grantor the caller holds.
+  const std::string& get_server(uint64_t link_id) const { return links_.at(link_id).server; }
+
   void observe_attachment_id(uint64_t id) {
     last_attachment_id_ = std::max(last_attachment_id_, id);
   }

@@ -11,6 +11,7 @@
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/reply_limits.h"
+#include "fileserver/peer_access.h"
 #include "fileserver/standby/standby_control.h"
 #include "location_client/copy_space.h"
 #include "volume/check.h"
@@ -73,6 +74,31 @@ Result<> check_space_for_rebuild(const ServedPartition& partition, uint64_t byte
                     partition.get_directory().string(), byte_count, space.available_bytes);
 }
 
+Result<> check_primary(const Context& context, const rpc::Call& call,
+                       const pb::PrepareStandby::Request& request) {
+  return check_sender(context, call, request.volume_id());
+}
+
+Result<> check_primary(const Context& context, const rpc::Call& call,
+                       const pb::FillStandby::Request& request) {
+  if (!may_hold_contents(context, request.volume_id(), call.get_identity().name))
+    return make_detached_error(request.volume_id());
+  if (!request.has_source()) return {};
+  return check_sender(context, call, request.volume_id(), request.source());
+}
+
+Result<> check_primary(const Context& context, const rpc::Call& call,
+                       const pb::CheckStandby::Request& request) {
+  if (may_hold_contents(context, request.volume_id(), call.get_identity().name)) return {};
+  return make_error(ErrorCode::kUnavailable, "{} has no standby of volume {} for {}",
+                    context.self.name, request.volume_id(), call.get_identity().name);
+}
+
+template <typename Handled>
+Handled refuse_call(Error error) {
+  co_return std::unexpected(std::move(error));
+}
+
 }  // namespace
 
 bool is_pairable(const CopyFacts& copy) {
@@ -101,9 +127,11 @@ void mark_unpaired(volume::Transaction& transaction) {
 }
 
 void StandbyCopies::add_handlers(rpc::Server& server) {
-  const auto handle = [this](Context& /*context*/, rpc::Call& call, auto request) {
+  const auto handle = [this](Context& context, rpc::Call& call, auto request) {
     call.mark_parked();
-    return handle_call(std::move(request));
+    const Result<> is_allowed = check_primary(context, call, request);
+    using Handled = decltype(handle_call(request));
+    return is_allowed ? handle_call(std::move(request)) : refuse_call<Handled>(is_allowed.error());
   };
   add_task_handler<pb::PrepareStandby>(server, context_, handle);
   add_task_handler<pb::FillStandby>(server, context_, handle);
@@ -406,7 +434,10 @@ ReplyTask<pb::FillStandby> StandbyCopies::run_fill_step(pb::FillStandby::Request
   }));
   standby.is_filling = !is_last;
   standby.is_rebuilding &= !is_last;
-  if (is_last) applier_.begin_attachment(local.id, request.attachment_id(), copy);
+  if (is_last) {
+    applier_.begin_attachment(local.id, request.attachment_id(),
+                              grantors_.get_server(request.link_id()), copy);
+  }
   *reply.mutable_store() = copy.partition->make_store_entry();
   co_return reply;
 }

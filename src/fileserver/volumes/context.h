@@ -100,6 +100,8 @@ struct Context {
   Peers& peers;
   FileService& files;
   StandbyControl* standbys = nullptr;  // Set before the loop runs any task.
+  // The last entry that named this server, also before a restart. Null if there is none.
+  std::function<std::shared_ptr<const pb::VolumeEntry>(VolumeId)> find_cached_entry = nullptr;
   // These bound the transfers in progress, and so their buffers.
   std::map<const ServedPartition*, SourcePermits> source_permits = {};
   TaskSemaphore catch_up_permits{16};
