@@ -157,6 +157,9 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 ## Access and administration
 
 - [Groups and revocation without a call to the database](identity.md)
+- [SMB as oneself: a mount for each user of a gateway](gateway.md)
+- [Tokens for gateways and batch jobs](delegated-tokens.md)
+- [What a stolen file server's token can read](server-token.md)
 - [What `chmod` protects, and from whom](private-modes.md)
 - [The login hook runs from a PAM module](login-module.md)
 - [Homes in the cell](homes.md)

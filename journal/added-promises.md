@@ -34,7 +34,7 @@ They wrote none of it. The lists say what to test, not what was checked: [Guaran
 | After a server crash a writer waits only for the clients that cached the volume, until each reconnects or its lease ends. | consistency.md |
 | Without a callback, `sendfile`, `splice`, `copy_file_range` and mappings wait instead of returning old data or sizes. | consistency.md |
 | In a release, a changed file gets a new inode number; inode numbers have 63 bits. | posix.md |
-| With the Samba recipe, every admitted user acts as one cell user, remote changes are visible at once, and nothing is saved below an absent mount. | samba.md |
+| Through a gateway, each user acts as themselves and never with a role, remote changes are visible at once, and a write is confirmed only when the cell has stored it. | samba.md |
 | After a logout or expiry, open files buffer up to 16 MiB each; further writes, `fsync` and `close` wait for the next login, and other calls give `EACCES`. | mount.md |
 | A mount renews its token, and adopts a new one after `cellfs login` or a replacement of the file; waiting programs then continue. | mount.md, samba.md |
 | `cellfs logout` revokes the token and its copies, renewed ones included. | user-guide.md |

@@ -11,5 +11,4 @@ mounted. The second measure alone would not cover open connections.
 
 **Cost.** Existing gateways need the step in the changelog.
 
-**Test.** `test_samba_recipe.py` checks the permissions. The refusal was checked with smbd and smbclient. The changed unit has not run under
-systemd.
+**Test.** The [gateway](../gateway.md) has replaced that recipe. `test_gateway.py` kills a mount under an open SMB connection.

@@ -58,8 +58,11 @@ struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
   result.st_ino = inode_number;
   result.st_mode = to_type_bits(attributes.type()) | (attributes.mode() & ALLPERMS);
   result.st_nlink = attributes.link_count();
-  result.st_uid =
-      owners.shows_only_local_user ? owners.local_user : owners.map_owner(attributes.owner());
+  result.st_uid = owners.map_owner(attributes.owner());
+  if (owners.shows_only_local_user) {
+    result.st_uid = owners.local_user;
+    result.st_mode |= S_IXUSR;  // Samba grants Windows' "full control" only for rwx.
+  }
   result.st_gid = attributes.group();
   result.st_rdev = attributes.device_number();
   result.st_size =

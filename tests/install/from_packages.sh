@@ -11,11 +11,11 @@ cd "$(dirname "$0")"
 [[ -d $root ]] || debootstrap --variant=minbase bookworm "$root"
 printf '#!/bin/sh\nexit 101\n' | install /dev/stdin "$root/usr/sbin/policy-rc.d"
 apt=(chroot "$root" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends)
-"${apt[@]}" linux-image-cloud-amd64 systemd-sysv udev libpam-systemd curl man-db samba smbclient \
+"${apt[@]}" linux-image-cloud-amd64 systemd-sysv udev libpam-systemd curl man-db samba \
   samba-vfs-modules
 rm -rf "$root/packages" "$root/var/lib/man-db/auto-update"
 echo update_initramfs=no >"$root/etc/initramfs-tools/update-initramfs.conf"
-install -D -t "$root/packages" "$package_directory"/cellfs-{client,server}_*.deb guest.sh
+install -D -t "$root/packages" "$package_directory"/cellfs-{client,gateway,server}_*.deb guest.sh
 # Emulation is slow, so the guest gets the dependencies beforehand.
 "${apt[@]}" "/packages/$(basename "$root"/packages/cellfs-client_*)" \
   "/packages/$(basename "$root"/packages/cellfs-server_*)"

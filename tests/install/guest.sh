@@ -23,7 +23,8 @@ test_installation() {
   expect_output --new-cell man cellfs-supervisor
   test -s /usr/share/doc/cellfs/CHANGELOG.md
   test -s /usr/share/bash-completion/completions/cellfs
-  systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service cellfs-sleep.service
+  systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service cellfs-sleep.service \
+    cellfs-gateway.service
 }
 
 test_deployment() {
@@ -63,19 +64,14 @@ test_sleep_unit() {
   timeout 60 sh -c 'while test -e /run/cellfs-sleep; do sleep 1; done'
 }
 
+# tests/integration/test_gateway.py has the KDC and the SMB clients.
 test_samba() {
-  print_blocks samba.md ini >>/etc/samba/smb.conf
+  print_blocks samba.md ini >/etc/samba/smb.conf
   run_page samba.md
-  printf 'secret\nsecret\n' | smbpasswd -s -a ada
-  local client=(smbclient //127.0.0.1/physics --user ada%secret --command)
-  head --bytes 3M /dev/urandom >upload
-  "${client[@]}" 'mkdir data; put upload data/old; rename data/old data/new'
-  cellfs file get project.physics:/data/new - | cmp - upload
-  echo changed | cellfs file put - project.physics:/data/new
-  expect_output '^changed' "${client[@]}" 'get data/new -'
-  "${client[@]}" 'rm data/new; rmdir data'
-  [[ $(cellfs file ls project.physics:/ --json) == '[]' ]]
-  runuser --user nobody -- test ! -e /srv/shares/physics/files
+  systemctl is-active smbd cellfs-gateway
+  cellfs gateway connect ada $$ --config /etc/cellfs/client.toml --token-file /etc/cellfs/gateway.token
+  expect_output first runuser --user ada -- cat /run/cellfs-gateway/ada/mount/users/ada/notes
+  runuser --user nobody -- test ! -e /run/cellfs-gateway/ada/mount
 }
 
 test_upgrade() {
@@ -99,12 +95,12 @@ test_upgrade() {
   done
   runuser --login ada --command 'echo second >> cell/users/ada/notes && cellfs unmount cell'
   expect_output second cellfs file get user.ada:/notes -
-  runuser --user physics -- touch /srv/shares/physics/files/after-upgrade
-  cellfs file stat project.physics:/after-upgrade
+  runuser --user ada -- touch /run/cellfs-gateway/ada/mount/users/ada/after-upgrade
+  cellfs file stat user.ada:/after-upgrade
 }
 
 test_removal() {
-  apt-get purge -qq cellfs-server cellfs-client
+  apt-get purge -qq cellfs-gateway cellfs-server cellfs-client
   [[ -z $(systemctl list-units --no-legend --state running 'cellfs-*') ]]
   test -s /etc/cellfs/nodes/db1/token-signing.key
   su --login ada --command true

@@ -23,7 +23,7 @@ done
 cd root; ln -sfT /run var/run
 mount -t proc proc proc; mount --rbind /dev dev; mount --rbind /sys sys
 mount -t tmpfs -o mode=755 tmpfs run; mount -t tmpfs tmpfs tmp
-for package in cron libpam-krb5 openssh-server; do
+for package in cron libpam-krb5 openssh-server "${@:4}"; do
   tar -cC "$2/build/unpacked/$package" . | tar -x --keep-directory-symlink
 done
 touch usr/bin/cellfs; mount --bind -o ro "$3/cellfs" usr/bin/cellfs
@@ -66,9 +66,10 @@ class LabMachine:
 
 
 @contextlib.contextmanager
-def run_lab_machine(cell, directory):
+def run_lab_machine(cell, directory, packages=()):
+    """`packages` are further ones that scripts/packages/test.txt unpacks."""
     command = ["unshare", "--mount", "--pid", "--kill-child", "bash", "-ec", START_SCRIPT,
-               "bash", directory, REPOSITORY_ROOT, BIN_DIRECTORY]
+               "bash", directory, REPOSITORY_ROOT, BIN_DIRECTORY, *packages]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"ready\n"
         machine = LabMachine(int(run_program("pgrep", "--parent", str(process.pid))))

@@ -68,6 +68,15 @@ TEST_F(DirectoryAuthenticatorTest, EveryRevocationAppliesToACachedToken) {
   }
 }
 
+TEST_F(DirectoryAuthenticatorTest, TokenFromAGatewayIsValidOnlyWithoutARole) {
+  apply_changes("principals {id: 7 name: 'alice' groups: -1} principals {id: -1 name: 'staff'}");
+  const std::string token = issue_token("user: 7 name: 'alice' gateway {user: 8 name: 'gateway'}");
+  ASSERT_FALSE(get_refusal(token));
+  apply_changes("principals {id: -110 name: 'operators'} principals {id: -1 groups: -110}");
+  EXPECT_EQ(get_refusal(token), ErrorCode::kUnauthenticated);
+  EXPECT_FALSE(get_refusal(token_));
+}
+
 TEST_F(DirectoryAuthenticatorTest, ExpiredAndAlteredTokensAreRefused) {
   apply_changes("principals {id: 7 name: 'alice'}");
   EXPECT_EQ(get_refusal(issue_token("user: 7", -1s)), ErrorCode::kUnauthenticated);
