@@ -178,6 +178,7 @@ def test_an_expired_lease_is_fenced_by_a_change_but_not_by_a_read(client_network
     volumes = [cell.create_volume("--server", "file-1") for _ in range(2)]
     with client_network.enter_client_machine():
         mounts = [start_mount(cell, volume, "--write-behind") for volume in volumes]
+    reader = start_mount(cell, volumes[1], "--no-wait")
     with contextlib.ExitStack() as files:
         def open_and_write(directory):
             (directory / "tree").mkdir()
@@ -199,9 +200,9 @@ def test_an_expired_lease_is_fenced_by_a_change_but_not_by_a_read(client_network
 
         with hold_backlog(mounts[0], start_outage, open_and_write) as (name, file):
             cell.write_file(f"{volumes[0]}:/other", b"other")
-            assert name not in list_names(cell, f"{volumes[1]}:/")
+            assert not (reader.path / name).exists()
         sync_directory(mounts[1].path)
-        assert cell.read_file(f"{volumes[1]}:/{name}") == b"late"
+        assert (reader.path / name).read_bytes() == b"late"
         assert not list_failed_writes(mounts[1])
 
         for call in (lambda: os.fsync(file), lambda: os.fsync(file), lambda: file.read(1),

@@ -4,12 +4,13 @@ import contextlib
 import errno
 import fcntl
 import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cell import wait_until
-from support.mappings import list_failed_writes
+from support.mappings import list_failed_writes, run_processes
 from support.mount import expect_errno
 from support.project import Project
 from support.random_operations import Operations
@@ -61,6 +62,28 @@ def test_two_mounts_with_the_option_stay_coherent(mount_behind, tmp_path, seed):
     finally:
         actual.close()
         expected.close()
+
+
+def change_and_check_files(root, prefix):
+    generator, contents = random.Random(prefix), {}
+    for _ in range(OPERATION_COUNT // 10):
+        path = root / f"{prefix}{generator.randrange(10)}"
+        if path.name in contents and generator.randrange(3) == 0:
+            assert path.read_bytes() == contents.pop(path.name)
+            path.unlink()
+        else:
+            contents[path.name] = generator.randbytes(generator.choice([0, 100, 70_000]))
+            (root / prefix).write_bytes(contents[path.name])
+            (root / prefix).rename(path)
+        assert ({entry.name: entry.stat().st_size for entry in os.scandir(root)
+                 if entry.name.startswith(prefix)}
+                == {name: len(data) for name, data in contents.items()})
+
+
+def test_processes_in_one_directory_see_their_own_changes(project, start_mount, mount_behind):
+    root = mount_behind()
+    run_processes(*[(change_and_check_files, root, prefix) for prefix in "abcd"])
+    assert describe_tree(root) == describe_tree(project.mount(start_mount, "ada"))
 
 
 def test_another_mount_sees_every_change_that_has_returned(project, start_mount, mount_behind):

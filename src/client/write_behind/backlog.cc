@@ -13,7 +13,7 @@ namespace {
 
 // Bounds the names that the overlay keeps for a directory that never leaves it.
 constexpr uint64_t kMaxLeaseChangeCount = 262'144;
-// More misses of one mutation mean that the server grants no callbacks.
+// For one mutation, of which each costs a round trip.
 constexpr int kMaxMissCount = 16;
 // A change must reach the server while the token is valid.
 constexpr Duration kTokenExpiryLeadTime = 10s;
@@ -152,6 +152,7 @@ Task<Result<typename Method::Reply>> Backlog::execute_locally(View view,
                                                               const Method::Request& request,
                                                               CallOptions options) {
   const uint64_t known_loss_count = known_loss_count_;
+  LocalExecution::Miss miss;
   for (int miss_count = 0; miss_count < kMaxMissCount; ++miss_count) {
     state_.poll_token_file(Clock::now());
     CO_TRY(co_await await_local_turn(/*may_acquire=*/miss_count == 0, options));
@@ -170,7 +171,8 @@ Task<Result<typename Method::Reply>> Backlog::execute_locally(View view,
       add_change(execution);
     }
     if (reply || reply.error().code != ErrorCode::kWouldBlock) co_return reply;
-    const LocalExecution::Miss& miss = execution.get_miss();
+    // The server has refused the callback.
+    if (std::exchange(miss, execution.get_miss()) == execution.get_miss()) break;
     const bool is_loaded =
         miss.name
             ? (co_await client_.lookup_name(view_, miss.inode, *miss.name, options)).has_value()
@@ -230,13 +232,7 @@ Task<Result<>> Backlog::drain_changes(CallOptions options) {
 Task<Result<>> Backlog::flush_changes(CallOptions options) {
   const Result<> result = co_await drain_changes(options);
   if (!std::exchange(is_loss_reported_, true)) co_return std::unexpected(last_loss_);
-  CO_TRY(result);
-  if (const uint64_t index = unacknowledged_index_; index != 0) {
-    const std::vector<InodeId> inodes = {kVolumeLeaseInode};
-    CO_TRY(co_await client_.await_acknowledgement(volume_->view, inodes, options));
-    if (unacknowledged_index_ == index) unacknowledged_index_ = 0;
-  }
-  co_return {};
+  co_return result;
 }
 
 Result<> Backlog::check_open_file(InodeId file) {
@@ -374,7 +370,6 @@ Task<> Backlog::send_batch(ChangeLog::Batch batch) {
   Cancellation cancellation;
   if (lease_calls_.is_cancelled()) cancellation.cancel();
   batch_cancellations_[batch.first_index] = &cancellation;
-  batch.request.mutable_header()->set_reply_when_durable(true);
   const TimePoint send_time = Clock::now();
   const auto reply = co_await client_.mutate_in_place<pb::ApplyChanges>(
       view_, batch.request, make_call_options(cancellation));
@@ -382,8 +377,6 @@ Task<> Backlog::send_batch(ChangeLog::Batch batch) {
   if (reply) {
     if (view_ == volume_->view) CachedState(state_, *volume_).store_contents(log_, batch, *reply);
     apply_lease_status(reply->lease(), send_time);
-    if (!reply->header().is_acknowledged())
-      unacknowledged_index_ = batch.first_index + batch.request.changes_size();
   } else {
     lease_.surrender();
     // They would wait for this one forever.

@@ -33,9 +33,9 @@ class Backlog {
   // Whether a write to `file` would probably be local.
   bool may_write_locally(InodeId file) const;
 
-  // Waits until the changes so far are durable. Fails if they are lost.
+  // Waits until the changes so far are acknowledged. Fails if they are lost.
   Task<Result<>> drain_changes(CallOptions options);
-  // The same, and waits for their acknowledgement. Each loss fails at least one such call.
+  // The same, but each loss fails at least one such call, also a later one.
   Task<Result<>> flush_changes(CallOptions options);
   // Fails if changes of `file` were lost, until it is closed.
   Result<> check_open_file(InodeId file);
@@ -102,7 +102,6 @@ class Backlog {
   uint64_t direct_mutation_count_ = 0;
   // Invalidations of the observer and reports of a loss, which precede the release.
   size_t pending_task_count_ = 0;
-  uint64_t unacknowledged_index_ = 0;  // The end of the last such batch, or 0.
 
   Cancellation lease_calls_;
   Cancellation* confirmation_ = nullptr;  // While a grant awaits its acknowledgement.

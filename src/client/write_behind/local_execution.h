@@ -33,6 +33,8 @@ class LocalExecution {
   struct Miss {
     InodeId inode{};
     std::optional<std::string> name;
+
+    bool operator==(const Miss&) const = default;
   };
 
   LocalExecution(const Overlay& overlay, StoredState& stored_state, const Allowance& allowance)
