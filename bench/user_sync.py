@@ -21,7 +21,7 @@ def format_directory(names: list[str]) -> str:
     return "".join([
         *(format_user(name, uidNumber=100_000 + index) for index, name in enumerate(names)),
         *(format_group(f"course{index}", members) for index, members in enumerate(courses)),
-        format_group("everyone", [get_group_dn(f"course{index}") for index in range(len(courses))])])
+        format_group("all", [get_group_dn(f"course{index}") for index in range(len(courses))])])
 
 
 def main() -> None:

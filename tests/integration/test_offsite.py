@@ -1,5 +1,6 @@
 """The off-site copy, against an rclone server that allows no deletion or overwrite."""
 
+import contextlib
 import functools
 import json
 import os
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.backup import BackedUpVolume, read_tree
-from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, Cell, run_cellfs, wait_until
+from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, Cell, run_cellfs, run_supervisor, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.identity import issue_token
 from support.monitoring import fetch_metrics
@@ -96,19 +97,33 @@ def test_cell_is_restored_from_the_copy_and_the_key_alone(remote, tmp_path):
     remote.write_config(new_site)
     run_manual_block(1, new_site)
     nodes = ("location-0", "file-1")
-    inventory = initialize_cell(tmp_path / "unused", nodes).directory / "inventory.toml"
-    shutil.copy(inventory, new_site)
+    template = initialize_cell(tmp_path / "unused", (*nodes, "backup-0"))
+    (new_site / "inventory.toml").write_text(
+        (template.directory / "inventory.toml").read_text().replace(
+            'repository = "data"', f'repository = "{new_site}/backup", offsite_remote = "{REMOTE}"'))
     run_manual_block(2, new_site)
     cell = Cell(new_site / "cell")
-    for node in nodes:
-        cell.get_data_directory(node).mkdir()
-    with run_nodes(cell, "--new-cell"):
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            cell.get_data_directory(node).mkdir()
+            stack.enter_context(run_supervisor(cell.get_node_config_path(node), "--new-cell"))
+        wait_until(lambda: cell.run("file", "ls", "root.cell:/", status=None).returncode == 0, 120)
         run_manual_block(3, new_site)
         token = issue_token(cell, "ada")
         for path, contents in files.items():
             assert cell.read_file(f"root.cell:/users/{path}", token_file=token) == contents
         cell.run("file", "get", "user.ada:/thesis", "-", token_file=issue_token(cell, "ben"),
                  status=1)
+
+        config_path = cell.get_node_config_path("backup-0")
+        for name in "offsite.key", "rclone.conf":
+            shutil.copy(new_site / name, config_path.parent)
+        stack.enter_context(run_supervisor(config_path))
+        repository = new_site / "backup"
+        wait_until((repository / "last-night").exists, 120, "the nightly run")
+        wait_for_copy()
+        assert len(list((remote.directory / "cellfs-backup/backup-0").iterdir())) == 2
+        wait_until(lambda: cell.run_json("status")["is_healthy"])
 
 
 class OffsiteVolume(BackedUpVolume):

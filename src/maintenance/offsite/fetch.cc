@@ -32,7 +32,7 @@ Result<Manifest> load_manifest(const OffsiteRemote& remote, const OffsiteCopy& c
                       "{} has format version {}; this release reads version {}", path,
                       json.at("version").dump(), kManifestVersion);
   }
-  const auto manifest = json.get<Manifest>();
+  auto manifest = json.get<Manifest>();
   for (const auto& [pack_id, pack] : manifest.packs) {
     if (!parse_time_ns(pack.attempt))
       return make_error(ErrorCode::kCorrupt, "{} names an invalid directory", path);

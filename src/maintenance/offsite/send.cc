@@ -96,8 +96,7 @@ class OffsiteSender {
       TRY_ASSIGN(continues, is_series_intact());
     }
     if (!continues) {
-      series_ = {
-          remote_.get_fingerprint(), host + "/" + make_directory_name(), get_wall_time_ns(), {}};
+      series_ = {remote_.get_fingerprint(), host + "/" + attempt_, get_wall_time_ns(), {}};
     }
     if (contents_.directory != series_.directory) contents_ = {.directory = series_.directory};
     report_ = {.copy = series_.directory + "/" + attempt_, .is_full = contents_.packs.empty()};
