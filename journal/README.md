@@ -150,6 +150,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of recovery](independent-test-of-recovery.md)
 - [Hourly snapshots, and restores by users](hourly-snapshots.md)
 - [The backup repository](backup-repository.md)
+- [The off-site copy](offsite-copy.md)
 - [Full and locked repositories](full-and-locked-repositories.md)
 - [Recovery commands check their precondition where they commit](conditional-recovery.md)
 - [Missing and retired disks](missing-and-retired-disks.md)
@@ -167,6 +168,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [A share is one entry that applies to a tree](shares.md)
 - [What an owner can do in a volume](owner-control.md)
 - [Input that could be misread](ambiguous-input.md)
+- [Following an LDAP directory](user-sync.md)
+- [The file audit](file-audit.md)
 - [Importing OpenAFS dumps](openafs-import.md)
 - [From an inventory to a running cell](packaging.md)
 - [Where metrics and status come from](monitoring.md)

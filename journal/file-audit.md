@@ -45,6 +45,6 @@ One server on 4 CPUs of a quiet machine, four alternating pairs, in µs of CPU f
 The first row cannot resolve the cost. The second gives 8 µs for each audited call, which is 0.4% of the mix. The mix's p99 for mutations was 5.4 to 6.7 ms without the audit. With it, three runs had 4.7 to 6.1 ms,
 and the first had 33.8 ms, and 19.7 ms for reads, at 89% of the CPUs. We did not find that run's cause.
 
-On a busy machine, the last 100 records of a full log take 0.1 s, and `--user` takes 4.9 s for a server with 30,000 volumes. MOVE_FIGURES
+On a busy machine, the last 100 records of a full log take 0.1 s, and `--user` takes 4.9 s for a server with 30,000 volumes. Moving an empty volume takes 0.04 s, also with one full ring, and 0.34 s with a full log.
 
 **Tests.** `test_file_audit.py`, `audit_log_test.cc`.

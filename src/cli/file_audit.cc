@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kMaxNoteCount = 10;
 constexpr Duration kConnectionTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr std::array kTransientErrors = {ErrorCode::kMoved,        ErrorCode::kClaimed,
+                                         ErrorCode::kNoSuchVolume, ErrorCode::kOffline,
+                                         ErrorCode::kUnavailable,  ErrorCode::kOutcomeUnknown,
+                                         ErrorCode::kTimeout,      ErrorCode::kBusy};
 
 using Names = std::map<int32_t, std::string>;
 
@@ -75,11 +79,8 @@ class FileAuditReader {
       events_.clear();
       expiries_.clear();
       const Result<> result = co_await read_server(found.volume().server());
-      const ErrorCode code = result ? ErrorCode{} : result.error().code;
-      const bool is_transient = code == ErrorCode::kMoved || code == ErrorCode::kClaimed ||
-                                code == ErrorCode::kNoSuchVolume || code == ErrorCode::kOffline ||
-                                code == ErrorCode::kUnavailable ||
-                                code == ErrorCode::kOutcomeUnknown;
+      const bool is_transient =
+          !result && std::ranges::count(kTransientErrors, result.error().code) > 0;
       if (!is_transient || Clock::now() + kRetryDelay >= context_.get_deadline()) co_return result;
       co_await context_.loop.sleep_for(kRetryDelay);
     }
@@ -123,8 +124,11 @@ class FileAuditReader {
     // A listing can take long, so a short call first tells whether the server answers at all.
     pb::ListFileAudit::Request probe;
     probe.set_after_volume_id(UINT64_MAX);
-    CO_TRY(co_await tool_.call<pb::ListFileAudit>(
-        server, probe, context_.options.timeout.value_or(kConnectionTimeout)));
+    const auto probed = co_await tool_.call<pb::ListFileAudit>(
+        server, probe, context_.options.timeout.value_or(kConnectionTimeout));
+    if (!probed && probed.error().code == ErrorCode::kUnsupported)
+      co_return make_error(ErrorCode::kUnsupported, "{} keeps no file audit before 0.7.0", server);
+    CO_TRY(probed);
     for (pb::ListFileAudit::Request request = request_;;) {
       CO_TRY_ASSIGN(const auto page, co_await tool_.call<pb::ListFileAudit>(server, request));
       for (const pb::FileAuditEvent& event : page.events()) events_.emplace_back(server, event);

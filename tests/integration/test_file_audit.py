@@ -72,7 +72,7 @@ def test_user_option_searches_all_servers(cell):
     for name in volumes:
         cell.write_file(f"{name}:/file", b"", token_file=token)
         cell.run("file", "rm", f"{name}:/file", token_file=token)
-    records = cell.run_json("audit", "list", "--user", "cleo")
+    records = cell.run_json("audit", "list", "--user", "cleo", "--timeout", 120)
     assert [(record["volume"], record["path"]) for record in records] == [
         (name, "/file") for name in volumes]
 

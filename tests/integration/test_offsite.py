@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.backup import BackedUpVolume, read_tree
-from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, Cell, run_cellfs, run_supervisor, wait_until
+from support.cell import (BIN_DIRECTORY, REPOSITORY_ROOT, Cell, run_cellfs, run_supervisor,
+                          wait_until)
 from support.deployment import initialize_cell, run_nodes
 from support.identity import issue_token
 from support.monitoring import fetch_metrics
@@ -100,7 +101,8 @@ def test_cell_is_restored_from_the_copy_and_the_key_alone(remote, tmp_path):
     template = initialize_cell(tmp_path / "unused", (*nodes, "backup-0"))
     (new_site / "inventory.toml").write_text(
         (template.directory / "inventory.toml").read_text().replace(
-            'repository = "data"', f'repository = "{new_site}/backup", offsite_remote = "{REMOTE}"'))
+            'repository = "data"',
+            f'repository = "{new_site}/backup", offsite_remote = "{REMOTE}"'))
     run_manual_block(2, new_site)
     cell = Cell(new_site / "cell")
     with contextlib.ExitStack() as stack:
@@ -150,13 +152,15 @@ class OffsiteVolume(BackedUpVolume):
     def prune(self):
         return self.run_backup("prune", "--keep-daily", 1, "--keep-weekly", 0, "--keep-monthly", 0)
 
-    def send_copy(self, status=0):
-        result = run_cellfs("offsite", "copy", "--config", self.config_path, "--json", status=status)
+    def send_copy(self, status=0, environment=None):
+        result = run_cellfs("offsite", "copy", "--config", self.config_path, "--json",
+                            status=status, environment=environment)
         return result.stderr if status else json.loads(result.stdout)
 
     def run_offsite(self, verb, *options, status=0):
-        return run_cellfs("offsite", verb, "--remote", REMOTE, "--key-file", self.key_path, "--json",
-                          "--rclone-config", self.directory / "rclone.conf", *options, status=status)
+        return run_cellfs("offsite", verb, "--remote", REMOTE, "--key-file", self.key_path,
+                          "--rclone-config", self.directory / "rclone.conf", "--json", *options,
+                          status=status)
 
     def fetch_files(self, *options):
         directory = self.directory / f"fetched-{random.getrandbits(64)}"
@@ -250,6 +254,17 @@ def test_lost_pack_or_new_key_starts_a_new_series(volume, remote, tmp_path):
     volume.key_path.write_bytes(b"\xef\xbb\xbf" + volume.key_path.read_bytes() + b"\r\n")
     assert volume.fetch_files() == volume.files
     assert b"with this key" in fetch("--copy", first_copy, status=1).stderr
+
+
+def test_series_ends_after_its_period(volume):
+    volume.send_copy()
+    for day_count, is_full in (89, False), (91, True), (92, False):
+        result = volume.send_copy(environment={
+            **os.environ, "LD_PRELOAD": BIN_DIRECTORY / "libcellfs_wall_clock_layer.so",
+            "CELLFS_CLOCK_OFFSET_S": str(day_count * 86_400)})
+        assert result["is_full"] == is_full
+    shutil.rmtree(min((volume.directory / "remote/cellfs-backup/file-0").iterdir()))
+    assert volume.fetch_files() == volume.files
 
 
 def test_bad_settings_are_named(volume):

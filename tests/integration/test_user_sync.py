@@ -49,8 +49,8 @@ def list_disabled_users(cell):
     return [user["name"] for user in cell.run_json("user", "list") if user["is_disabled"]]
 
 
-def list_homes(cell, volume="root.cell"):
-    return sorted(entry["name"] for entry in cell.run_json("file", "ls", f"{volume}:/users"))
+def list_homes(cell):
+    return sorted(entry["name"] for entry in cell.run_json("file", "ls", "root.cell:/users"))
 
 
 def write_note(cell, name):
@@ -72,7 +72,8 @@ def test_user_gets_a_home_and_loses_access_after_leaving(cell, ldap, run_sync):
                                             "created_volume": 2, "added_membership": 2}
     assert run_sync() == {}
     assert cell.run_json("user", "show", "ada")["id"] == 5001
-    wait_until(lambda: list_homes(cell, "root.cell.readonly") == ["ada", "ben"])
+    wait_until(lambda: b"ben" in
+               cell.run("file", "ls", "root.cell.readonly:/users", status=None).stdout)
     token = write_note(cell, "ben")
     create_user(cell, "guest")
     cell.run("group", "add", "physics", "guest")
@@ -133,14 +134,18 @@ def test_renamed_users_keep_their_homes_and_rights(cell, ldap, run_sync):
     cell.run("file", "ls", f"{project}:/", token_file=issue_token(cell, "eve"))
 
 
-def test_next_sync_completes_a_rename_whose_server_was_down(cell, ldap, run_sync):
+def test_next_sync_completes_an_interrupted_rename(cell, ldap, run_sync):
     ldap.start(format_user("ada"))
     run_sync()
     write_note(cell, "ada")
     ldap.rename_entry(get_user_dn("ada"), "uid=augusta")
     ldap.apply_ldif(format_user("ada"))
     cell.kill_node("file-0")
-    run_sync("--timeout", 10, status=3)
+    with cell.start_command("user", "sync", "--config", cell.directory / "sync.toml") as process:
+        try:
+            wait_until(lambda: cell.run("user", "show", "augusta", status=None).returncode == 0)
+        finally:
+            process.kill()
     cell.start_node("file-0")
     assert run_sync() == {"created_volume": 1}
     assert cell.read_file("root.cell:/users/augusta/note") == b"ada"

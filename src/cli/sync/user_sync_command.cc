@@ -135,6 +135,8 @@ class SyncUsers : public FileCommand {
           begin, begin + std::min<ptrdiff_t>(client::kLocationBatchSize, changes.end() - begin));
       const auto reply =
           co_await context.location.write<pb::SyncPrincipals>(request, get_call_deadline(context));
+      if (!reply && reply.error().code == ErrorCode::kUnsupported)
+        co_return add_context(reply.error(), "upgrade every location server to 0.7.0 first");
       CO_TRY(reply);
       has_changes_ = true;
       results.insert(results.end(), reply->results().begin(), reply->results().end());
