@@ -117,6 +117,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Damage to the log and the tables](table-damage.md)
 - [Background work that stalls nobody](background-stalls.md)
 - [Patches in the log](log-patches.md)
+- [The cost of a mutation](mutation-cost.md)
 - [The large server](large-server.md)
 - [Moves between the disks of one server, and what a faulty disk costs the others](moves-between-disks.md)
 - [What a move and a fill cost](transfer-cost.md)
