@@ -67,6 +67,9 @@ Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
                                [&](size_t index) { return load_versions(groups[index]); }));
   Plan plan;
   for (OwnerGroup& group : groups) {
+    // Readers use a blob that the index has released until the standby confirms that commit. Even
+    // without relocations, the volume's mutation waits for that.
+    if (group.volume->get_state().get_mirror_id() != 0) plan.try_emplace(group.volume);
     for (auto& [key, versions] : group.versions) {
       const store::BlobOwner owner = make_blob_owner(group.volume->get_state().get_id(), key);
       TRY_ASSIGN(Relocation relocation,
