@@ -10,7 +10,7 @@ CommitMirror::Callback CommitMirror::add_commit(std::string record, Callback on_
   if (!record.empty() && !has_failed_ && !is_detached_) {
     backlog_bytes_ += record.size();
     has_failed_ = !is_synchronous && backlog_bytes_ > kMaxBacklogBytes;
-    notifies = backlog_.empty() || has_failed_;
+    notifies = backlog_.empty() || !is_heavy || has_failed_;
     backlog_.push_back(std::move(record));
     if (is_heavy) last_heavy_sequence_ = confirmed_sequence_ + backlog_.size();
   }
@@ -44,6 +44,11 @@ std::pair<uint64_t, std::vector<std::string>> CommitMirror::copy_backlog(size_t 
   for (size_t byte_count = 0; byte_count < max_bytes && records.size() < backlog_.size();)
     byte_count += records.emplace_back(backlog_[records.size()]).size();
   return {confirmed_sequence_ + 1, std::move(records)};
+}
+
+uint64_t CommitMirror::get_last_sequence() const {
+  const std::scoped_lock lock(mutex_);
+  return confirmed_sequence_ + backlog_.size();
 }
 
 bool CommitMirror::is_backlog_heavy() const {

@@ -34,8 +34,8 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
   static constexpr size_t kMaxBacklogBytes = 64 * kMiB;
   static constexpr size_t kMaxLightBacklogBytes = 128 * kKiB;
 
-  // `on_backlog` runs on any thread when the backlog stops being empty or the mirror fails.
-  // Mirrors to the same server have the same `id`.
+  // `on_backlog` runs on any thread when the backlog stops being empty, for each light record, and
+  // when the mirror fails. Mirrors to the same server have the same `id`.
   explicit CommitMirror(std::function<void()> on_backlog, sched::MirrorId id = 0)
       : on_backlog_(std::move(on_backlog)), id_(id) {}
 
@@ -50,6 +50,7 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
 
   // The oldest unconfirmed records, until they reach `max_bytes`, and the sequence of the first.
   std::pair<uint64_t, std::vector<std::string>> copy_backlog(size_t max_bytes) const;
+  uint64_t get_last_sequence() const;  // Of the newest record.
   // Whether it exceeds kMaxLightBacklogBytes or has a heavy record.
   bool is_backlog_heavy() const;
   // The records up to `sequence` are durable in the other copy.

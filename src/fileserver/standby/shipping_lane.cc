@@ -15,6 +15,9 @@ constexpr Duration kShipTimeout = 10s;
 constexpr Duration kMaxCreditWait = kConfirmationTimeout / 4;
 constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
+// Credit costs a round trip. A smaller batch does without, because it is no burst: its commits have
+// just arrived at the pace of their users' credit.
+constexpr size_t kMaxCreditFreeBytes = 256 * kKiB;
 constexpr size_t kMaxLightBatchCount = 64;  // In flight.
 constexpr size_t kMaxHeavyBatchCount = 16;
 // While a heavy batch is in flight, the next one collects commits for at most this long. A batch
@@ -79,15 +82,26 @@ void ShippingLane::collect_shipments() {
       options_.on_change(shipment->volume);
     } else if (!options_.is_heavy && shipment->mirror->is_backlog_heavy()) {
       options_.on_backlog(std::move(shipment));
-    } else if (!shipment->has_run.exchange(true)) {
-      deadlines_[shipment] = now + kConfirmationTimeout;
-      queue_.push_back(std::move(shipment));
+    } else if (try_add_run(*shipment)) {
+      queue_.push_back(runs_.insert(runs_.end(), {std::move(shipment), now + kConfirmationTimeout}));
     }
   }
   start_batches();
   if (options_.is_heavy)
     collection_timer_.start_at(now + kHeavyBatchInterval, [this] { collect_shipments(); });
   if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
+}
+
+// A second light run repeats the commits of the first, and spares its own a round trip of waiting.
+bool ShippingLane::try_add_run(Shipment& shipment) const {
+  const uint64_t last_sequence = shipment.mirror->get_last_sequence();
+  const bool may_overlap = !options_.is_heavy && last_sequence > shipment.sent_sequence;
+  for (int count = shipment.run_count; count < (may_overlap ? 2 : 1);) {
+    if (!shipment.run_count.compare_exchange_weak(count, count + 1)) continue;
+    shipment.sent_sequence = last_sequence;
+    return true;
+  }
+  return false;
 }
 
 void ShippingLane::start_batches() {
@@ -107,10 +121,12 @@ Task<> ShippingLane::ship_batch() {
   pb::ShipCommitsWithCredit::Request message;
   pb::ShipCommits::Request& request = *message.mutable_batch();
   request.set_is_heavy(options_.is_heavy);
-  std::vector<ShipmentPtr> batch;
-  for (size_t byte_count = 0; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
-    const Shipment& shipment = *batch.emplace_back(std::move(queue_.front()));
+  std::vector<RunIterator> batch;
+  size_t byte_count = 0;
+  for (; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
+    Shipment& shipment = *batch.emplace_back(queue_.front())->shipment;
     auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes);
+    shipment.sent_sequence = first_sequence + commits.size() - 1;
     pb::ShipCommits::Run& run = *request.add_runs();
     run.set_volume_id(std::to_underlying(shipment.volume));
     run.set_attachment_id(shipment.attachment_id);
@@ -120,11 +136,11 @@ Task<> ShippingLane::ship_batch() {
       run.add_commits(std::move(commit));
     }
   }
-  const auto reply = co_await send_batch(message);
-  std::vector<ShipmentPtr> repeated;
+  const auto reply = co_await send_batch(message, uses_credit_ && byte_count > kMaxCreditFreeBytes);
+  std::vector<RunIterator> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
-    if (!result && is_transient(result.error()) && batch[index]->is_active) {
+    if (!result && is_transient(result.error()) && batch[index]->shipment->is_active) {
       repeated.push_back(batch[index]);
     } else {
       finish_run(batch[index], request.runs(index), result);
@@ -136,8 +152,8 @@ Task<> ShippingLane::ship_batch() {
 }
 
 Task<Result<pb::ShipCommits::Reply>> ShippingLane::send_batch(
-    const pb::ShipCommitsWithCredit::Request& request) {
-  if (uses_credit_) {
+    const pb::ShipCommitsWithCredit::Request& request, bool needs_credit) {
+  if (needs_credit) {
     const Completion<Result<pb::ShipCommits::Reply>> completion;
     const TimePoint deadline = Clock::now() + kMaxCreditWait;
     // The call's own deadline extends while its bytes move.
@@ -159,18 +175,19 @@ Task<Result<pb::ShipCommits::Reply>> ShippingLane::send_batch(
                                                          Clock::now() + kShipTimeout);
 }
 
-void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
+void ShippingLane::finish_run(RunIterator run, const pb::ShipCommits::Run& message,
                               const Result<>& result) {
-  deadlines_.erase(shipment);
-  shipment->has_run = false;  // First, so that no notification of the mirror is ignored.
+  const ShipmentPtr shipment = std::move(run->shipment);
+  runs_.erase(run);
+  --shipment->run_count;  // First, so that no notification of the mirror is ignored.
   if (!shipment->is_active) return;
   volume::CommitMirror& mirror = *shipment->mirror;
   if (!result) {
-    log_warning("{} refused a commit of volume {}: {}", shipment->standby.name, run.volume_id(),
+    log_warning("{} refused a commit of volume {}: {}", shipment->standby.name, message.volume_id(),
                 result.error().message);
     return mirror.mark_failed();
   }
-  const auto progress = mirror.confirm_commits(run.first_sequence() + run.commits_size() - 1);
+  const auto progress = mirror.confirm_commits(message.first_sequence() + message.commits_size() - 1);
   if (shipment->is_overdue.exchange(false) || progress.has_caught_up)
     options_.on_change(shipment->volume);
   if (progress.has_backlog) options_.on_backlog(shipment);
@@ -179,9 +196,9 @@ void ShippingLane::finish_run(const ShipmentPtr& shipment, const pb::ShipCommits
 void ShippingLane::check_deadlines() {
   const TimePoint now = Clock::now();
   std::vector<VolumeId> volumes;
-  for (const auto& [shipment, deadline] : deadlines_) {
-    if (now >= deadline && !shipment->is_overdue.exchange(true))
-      volumes.push_back(shipment->volume);
+  for (const auto& [shipment, deadline] : runs_) {
+    if (now < deadline) break;
+    if (!shipment->is_overdue.exchange(true)) volumes.push_back(shipment->volume);
   }
   for (const VolumeId volume : volumes) options_.on_change(volume);
   if (!volumes.empty()) {
@@ -190,7 +207,7 @@ void ShippingLane::check_deadlines() {
                 volumes.size() > 1 ? fmt::format(" and of {} more", volumes.size() - 1) : "",
                 to_milliseconds(kConfirmationTimeout));
   }
-  if (!deadlines_.empty())
+  if (!runs_.empty())
     deadline_timer_.start_at(now + kDeadlineCheckInterval, [this] { check_deadlines(); });
 }
 

@@ -4,10 +4,10 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "proto/standby.pb.h"
@@ -24,8 +24,10 @@ struct Shipment {
   std::shared_ptr<volume::CommitMirror> mirror;
   std::atomic<bool> is_active = false;   // Clearing it ends the shipment.
   std::atomic<bool> is_overdue = false;  // The standby has not confirmed a commit in time.
-  // It is in a lane's queue or batch. One run at a time keeps the volume's commits in order.
-  std::atomic<bool> has_run = false;
+  // In the lanes' queues and batches. Each starts at the oldest unconfirmed commit, and the standby
+  // skips those that it has, so runs may arrive in any order.
+  std::atomic<int> run_count = 0;
+  std::atomic<uint64_t> sent_sequence = 0;  // The last commit of the latest run.
 };
 
 using ShipmentPtr = std::shared_ptr<Shipment>;
@@ -50,22 +52,28 @@ class ShippingLane {
   bool is_connected() const { return is_connected_; }
 
  private:
+  struct Run {
+    ShipmentPtr shipment;
+    TimePoint deadline;
+  };
+  using RunIterator = std::list<Run>::iterator;
+
   void collect_shipments();
+  bool try_add_run(Shipment& shipment) const;
   void start_batches();
   rpc::Channel& get_channel();
   Task<> send_empty_batch();
   Task<> ship_batch();
   Task<Result<pb::ShipCommits::Reply>> send_batch(
-      const pb::ShipCommitsWithCredit::Request& request);
-  void finish_run(const ShipmentPtr& shipment, const pb::ShipCommits::Run& run,
-                  const Result<>& result);
+      const pb::ShipCommitsWithCredit::Request& request, bool needs_credit);
+  void finish_run(RunIterator run, const pb::ShipCommits::Run& message, const Result<>& result);
   void check_deadlines();
 
   EventLoop& loop_;
   const Options options_;
-  std::deque<ShipmentPtr> queue_;
-  size_t batch_count_ = 0;                                // In flight.
-  std::unordered_map<ShipmentPtr, TimePoint> deadlines_;  // Of those in queue_ or in a batch.
+  std::list<Run> runs_;  // Each is in queue_ or in a batch. By deadline.
+  std::deque<RunIterator> queue_;
+  size_t batch_count_ = 0;  // In flight.
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_connecting_ = false;
   bool uses_credit_ = options_.is_heavy;  // Unless the server is older than 0.6.0.

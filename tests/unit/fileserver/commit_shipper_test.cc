@@ -60,9 +60,10 @@ class CommitShipperTest : public rpc::RpcTest {
     return *std::move(batch);
   }
 
-  void confirm_batch(Batch batch) {
+  // `repeated_count` of its commits are already confirmed.
+  void confirm_batch(Batch batch, int repeated_count = 0) {
     pb::ShipCommits::Reply reply;
-    int expected_count = completed_count_;
+    int expected_count = completed_count_ - repeated_count;
     for (const auto& run : batch.request.runs()) {
       reply.add_errors();
       expected_count += run.commits_size();
@@ -117,6 +118,25 @@ TEST_F(CommitShipperTest, VolumeKeepsItsOrderAcrossLanes) {
   confirm_batch(std::move(third));
 }
 
+TEST_F(CommitShipperTest, SecondLightRunOverlapsTheFirstAndRepeatsIt) {
+  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false);
+  Batch first = take_batch();
+  add_commit(*shipment, /*is_heavy=*/false);
+  Batch second = take_batch();
+  EXPECT_EQ(second.request.runs(0).first_sequence(), 1);
+  EXPECT_EQ(second.request.runs(0).commits_size(), 2);
+
+  // The third waits for either reply, and the second's confirms both commits.
+  add_commit(*shipment, /*is_heavy=*/false);
+  confirm_batch(std::move(second));
+  Batch third = take_batch();
+  EXPECT_EQ(third.request.runs(0).first_sequence(), 3);
+  confirm_batch(std::move(first), /*repeated_count=*/1);
+  wait_until([&] { return shipment->run_count == 1; });
+  EXPECT_EQ(completed_count_, 2);
+  confirm_batch(std::move(third));
+}
+
 TEST_F(CommitShipperTest, LargeBacklogOfLightUsersIsHeavy) {
   const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false, kMiB);
   Batch batch = take_batch();
@@ -135,11 +155,17 @@ class CreditShipperTest : public CommitShipperTest {
   }
 };
 
+TEST_F(CreditShipperTest, SmallHeavyBatchAsksForNoCredit) {
+  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/true, 200 * kKiB);
+  confirm_batch(take_batch());
+  EXPECT_EQ(get_held_count(), 0);
+}
+
 TEST_F(CreditShipperTest, UnansweredHeavyBatchIsRepeatedWithoutCredit) {
   // A loaded machine can refuse the credit, and the batch then goes without it at once.
   for (uint64_t volume = 1; get_held_count() == 0; ++volume) {
     ASSERT_LT(volume, 100);
-    const ShipmentPtr shipment = start_shipment(volume, /*is_heavy=*/true);
+    const ShipmentPtr shipment = start_shipment(volume, /*is_heavy=*/true, 300 * kKiB);
     confirm_batch(take_batch());
     EXPECT_FALSE(shipment->mirror->has_failed());
   }
