@@ -7,6 +7,10 @@
 #include "store/blob.h"
 #include "store/encoding.h"
 
+namespace cellfs {
+class EventLoop;
+}
+
 namespace cellfs::store {
 
 enum class OperationType : uint8_t {
@@ -54,8 +58,10 @@ class Batch {
   void retain_blob(const BlobPointer& blob) { add({OperationType::kRetain, {}, as_bytes(blob)}); }
   void release_blob(const BlobPointer& blob) { add({OperationType::kRelease, {}, as_bytes(blob)}); }
 
-  // The callbacks of later batches without this mark may precede its own. See CommitCompleter.
+  // The log does not wait for more commits on account of a heavy one.
   void mark_heavy() { is_heavy_ = true; }
+  // `loop` runs the commit's callback, and must exist until then. See CommitCompleter.
+  void set_completion_loop(EventLoop* loop) { completion_loop_ = loop; }
 
   std::string_view get_operations() const { return operations_; }
   const std::vector<SegmentPin>& get_pins() const { return pins_; }
@@ -84,6 +90,7 @@ class Batch {
   uint64_t log_blob_bytes_ = 0;
   uint64_t bulk_blob_bytes_ = 0;
   uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
+  EventLoop* completion_loop_ = nullptr;
   bool is_heavy_ = false;
 };
 

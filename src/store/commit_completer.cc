@@ -1,44 +1,44 @@
 #include "store/commit_completer.h"
 
 #include <algorithm>
-#include <future>
+#include <boost/container/small_vector.hpp>
+#include <utility>
 
-#include "base/thread_priority.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::store {
 
-// At a lower priority, the loops would add commits faster than the thread completes them.
-CommitCompleter::CommitCompleter() {
-  thread_.post([] { set_thread_priority(ThreadPriority::kEventLoop); });
-}
-
 void CommitCompleter::complete_commits(std::vector<PendingCommit>& commits,
                                        const Result<uint64_t>& position) {
-  const auto heavy_count = std::ranges::count(commits, true, &PendingCommit::is_heavy);
-  const bool offloads = heavy_count >= kMinOffloadedCount || offloaded_frame_count_ > 0;
-  std::vector<PendingCommit> heavy_commits;
-  if (offloads) heavy_commits.reserve(heavy_count);
+  using Group = std::pair<EventLoop*, std::vector<PendingCommit>>;
+  boost::container::small_vector<Group, 16> groups;
   for (PendingCommit& commit : commits) {
-    if (offloads && commit.is_heavy) {
-      heavy_commits.push_back(std::move(commit));
-    } else {
+    if (commit.loop == nullptr) {
       commit.callback(position);
+      continue;
     }
+    auto group = std::ranges::find(groups, commit.loop, &Group::first);
+    if (group == groups.end()) group = groups.insert(group, {commit.loop, Group::second_type()});
+    group->second.push_back(std::move(commit));
   }
   commits.clear();
-  if (heavy_commits.empty()) return;
-  ++offloaded_frame_count_;
-  thread_.post([this, position, heavy_commits = std::move(heavy_commits)]() mutable {
-    for (PendingCommit& commit : heavy_commits) commit.callback(position);
-    heavy_commits.clear();
-    --offloaded_frame_count_;
-  });
+  std::unique_lock lock(generation_mutex_);
+  const auto generation = generation_;
+  lock.unlock();
+  for (auto& [loop, group] : groups) {
+    loop->post([generation, position, group = std::move(group)]() mutable {
+      for (PendingCommit& commit : group) commit.callback(position);
+      group.clear();  // Before `generation`.
+    });
+  }
 }
 
 void CommitCompleter::wait_for_callbacks() {
-  std::promise<void> promise;
-  const std::future<void> future = promise.get_future();
-  thread_.post([promise = std::move(promise)]() mutable { promise.set_value(); });
+  const std::lock_guard wait_lock(wait_mutex_);
+  std::unique_lock lock(generation_mutex_);
+  const std::future<void> future =
+      std::exchange(generation_, std::make_shared<std::promise<void>>())->get_future();
+  lock.unlock();
   future.wait();
 }
 

@@ -12,6 +12,7 @@
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "sched/disk_scheduler.h"
+#include "store/spinning_lock.h"
 
 namespace cellfs::store {
 namespace {
@@ -40,7 +41,7 @@ struct DiskQueue::State {
   void submit_request(const DiskDemand& demand, TimePoint expiry_time, bool waits_for_stuck_disk,
                       PermitCallback on_permit) {
     auto* request = new Request(demand, std::move(on_permit));
-    std::unique_lock lock(mutex);
+    std::unique_lock lock = lock_spinning(mutex);
     const TimePoint now = Clock::now();
     if (scheduler.submit_request(*request, expiry_time, now)) {
       lock.unlock();
@@ -69,14 +70,14 @@ struct DiskQueue::State {
   }
 
   void finish_transfer(Request& request) {
-    std::unique_lock lock(mutex);
+    std::unique_lock lock = lock_spinning(mutex);
     const TimePoint now = Clock::now();
     scheduler.finish_transfer(request, request.transferred_bytes, now);
     wake_dispatcher(std::move(lock), now);
   }
 
   void finish_request(Request& request) {
-    std::unique_lock lock(mutex);
+    std::unique_lock lock = lock_spinning(mutex);
     const TimePoint now = Clock::now();
     scheduler.finish_request(request, request.transferred_bytes, now);
     wake_dispatcher(std::move(lock), now);
@@ -171,7 +172,7 @@ DiskQueue::PermitPtr DiskQueue::wait_for_permit(const DiskDemand& demand) {
 
 void DiskQueue::charge_transfer(const DiskDemand& transfer) {
   if (transfer.byte_count == 0) return;
-  std::unique_lock lock(state_->mutex);
+  std::unique_lock lock = lock_spinning(state_->mutex);
   const TimePoint now = Clock::now();
   state_->scheduler.charge_transfer(transfer, now);
   state_->wake_dispatcher(std::move(lock), now);
@@ -179,7 +180,7 @@ void DiskQueue::charge_transfer(const DiskDemand& transfer) {
 
 void DiskQueue::record_device_write(TimePoint start_time, int64_t byte_count) {
   const TimePoint now = Clock::now();
-  const std::scoped_lock lock(state_->mutex);
+  const auto lock = lock_spinning(state_->mutex);
   state_->written_bytes += byte_count;
   state_->scheduler.record_device_write(start_time, byte_count, now);
 }

@@ -9,6 +9,7 @@
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "store/commit_polling.h"
+#include "store/spinning_lock.h"
 
 namespace cellfs::store {
 namespace {
@@ -46,7 +47,7 @@ SegmentWriter::~SegmentWriter() {
 
 AppendedBlob SegmentWriter::append_blob(const BlobOwner& owner, std::string_view data,
                                         uint64_t checksum) {
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_spinning(mutex_);
   if (open_frame_ && open_frame_->builder.get_size() >= kTargetFrameBytes) {
     close_frame();
     has_work_.notify_one();
@@ -57,7 +58,7 @@ AppendedBlob SegmentWriter::append_blob(const BlobOwner& owner, std::string_view
 }
 
 void SegmentWriter::append_commit(std::string_view operations, PendingCommit commit) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_spinning(mutex_);
   PendingFrame& frame = get_open_frame();
   frame.builder.add_operations(operations);
   frame.commits.push_back(std::move(commit));
@@ -122,11 +123,14 @@ void SegmentWriter::advance_segment() {
 
 void SegmentWriter::run() {
   set_thread_name(options_.thread_name);
-  set_thread_priority(ThreadPriority::kHigh);
+  const bool is_log = get_stream(options_.first_frame.segment) == Stream::kLog;
   Result<> status;
   PollWindow poll_window;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
+    // The kernel's worker for a flush preempts this thread, and a loop could then keep the CPU until
+    // the next tick. See journal/mutation-cost.md.
+    set_thread_priority(is_log ? ThreadPriority::kRealTime : ThreadPriority::kHigh);
     const int64_t commit_count = std::ssize(frame->commits);
     const int64_t light_count = std::ranges::count(frame->commits, false, &PendingCommit::is_heavy);
     const TimePoint start_time = write_start_time_ = Clock::now();
@@ -150,10 +154,12 @@ void SegmentWriter::run() {
       std::this_thread::sleep_for(start_time + interval - Clock::now());
     }
 
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = lock_spinning(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));
     if (commit_count != 1 || !closed_frames_.empty()) continue;
     lock.unlock();
+    if (Clock::now() >= commit_poll_end_time.load()) continue;
+    set_thread_priority(ThreadPriority::kHigh);  // A real-time thread would not yield to the loop.
     poll_window.extend_until(commit_poll_end_time);
     while (!is_flush_requested_ && poll_window.continue_polling(Clock::now())) {
     }
@@ -167,7 +173,7 @@ std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
   const auto is_ready = [this] {
     return is_flush_requested_ || !closed_frames_.empty() || is_stopping_;
   };
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_spinning(mutex_);
   if (needs_confirmation && !has_work_.wait_for(lock, kConfirmationDelay, is_ready)) {
     get_open_frame();
     close_frame();

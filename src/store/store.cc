@@ -10,6 +10,7 @@
 #include "base/periodic_thread.h"
 #include "base/resource_errors.h"
 #include "store/background_work.h"
+#include "store/spinning_lock.h"
 
 namespace cellfs::store {
 namespace {
@@ -90,7 +91,7 @@ void Store::commit(Batch batch, uint64_t ordering_key, CommitCallback callback) 
   record_background_write(std::ssize(batch.get_operations()));
   if (batch.bulk_position_ != 0) bulk_writer_->request_flush();
   WaitingCommit commit{std::move(batch), std::move(callback)};
-  const std::lock_guard lock(waiting_mutex_);
+  const auto lock = lock_spinning(waiting_mutex_);
   if (commit.batch.bulk_position_ > finished_bulk_position_ ||
       waiting_commits_.contains(ordering_key)) {
     waiting_commits_[ordering_key].push_back(std::move(commit));
@@ -116,7 +117,7 @@ void Store::submit_to_log(WaitingCommit commit) {
     auto report_failure = [this, callback = std::move(commit.callback)](const auto&) mutable {
       callback(make_error(ErrorCode::kOutcomeUnknown, "{}", check_health().error().message));
     };
-    log_writer_->append_commit({}, {{}, std::move(report_failure), commit.batch.is_heavy_});
+    log_writer_->append_commit({}, {{}, std::move(report_failure), commit.batch.completion_loop_});
     return;
   }
   if (!commit.batch.patched_values_.empty()) {
@@ -125,7 +126,7 @@ void Store::submit_to_log(WaitingCommit commit) {
   }
   log_writer_->append_commit(
       commit.batch.get_operations(),
-      {std::move(commit.batch.pins_), std::move(commit.callback), commit.batch.is_heavy_});
+      {std::move(commit.batch.pins_), std::move(commit.callback), commit.batch.completion_loop_, commit.batch.is_heavy_});
 }
 
 void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result) {

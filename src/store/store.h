@@ -42,7 +42,7 @@ class Store {
                           std::string_view data, uint64_t checksum);
   PatchEncoder& get_patch_encoder() { return patch_encoder_; }
   // Batches with the same `ordering_key` commit in order. A batch waits only for the bulk blobs of
-  // those and its own. `callback` runs on one of the log's threads.
+  // those and its own. `callback` runs on the batch's completion loop, or else on the log's thread.
   void commit(Batch batch, uint64_t ordering_key, CommitCallback callback);
 
   // These take no lock that a commit or a read holds.

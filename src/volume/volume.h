@@ -6,6 +6,10 @@
 #include "volume/reader.h"
 #include "volume/transaction.h"
 
+namespace cellfs {
+class EventLoop;
+}
+
 namespace cellfs::volume {
 
 // Sequences and watermarks belong to the session, across all volumes. A result is kept until the
@@ -45,7 +49,10 @@ struct Mutation {
   bool is_long_running = false;
   // Charged for the logged bytes. While checkpoints lag, the heaviest users get kBusy.
   std::optional<PrincipalId> user;
-  bool is_heavy = false;  // Other volumes' light commits overtake it, here and in a mirror.
+  bool is_heavy = false;  // Other volumes' light commits overtake it in a mirror.
+  // Optional. Takes the work that follows the sync off the log's thread, for this commit and for
+  // those that the volume makes while it is pending. It must run until those have completed.
+  EventLoop* completion_loop = nullptr;
   // Optional. Runs before on_done, when this disk has done its part and a mirror may still delay
   // it.
   std::move_only_function<void(uint64_t logged_bytes)> on_mirror_wait;

@@ -160,7 +160,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   SessionId last_session_{};  // Of the last mutation of a user.
   uint64_t foreign_version_ = 0;
   bool is_stored_;
-  bool is_last_commit_heavy_ = false;
+  EventLoop* completion_loop_ = nullptr;  // Of the last commit.
   std::shared_ptr<CommitMirror> mirror_;  // With one, "durable" means in both copies.
 
   std::atomic<sched::MirrorId> mirror_id_ = 0;

@@ -175,6 +175,9 @@ void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::st
     first_new_inode_ = InodeId{publication.info.usage.next_inode};
   latest_info_ = publication.info;
   is_stored_ = true;
+  // The volume's commits must be published in order, so the pending ones share a loop.
+  if (completion_loop_ == nullptr || pending_commit_count_ == 0)
+    completion_loop_ = mutation.completion_loop;
   add_pending_nodes(publication);
   submit_batch(mutation, std::move(batch), std::move(mirrored_commit),
                [self = shared_from_this(), logged_bytes, publication = std::move(publication),
@@ -211,11 +214,8 @@ void VolumeState::submit_batch(Mutation& mutation, store::Batch batch, std::stri
       on_synced(position);
     };
   }
-  // The volume's commits must be published in order. `batch` itself may count as pending.
-  const size_t own_count = batch.get_operations().empty() ? 0 : 1;
-  is_last_commit_heavy_ =
-      mutation.is_heavy || (is_last_commit_heavy_ && pending_commit_count_ > own_count);
-  if (is_last_commit_heavy_) batch.mark_heavy();
+  batch.set_completion_loop(completion_loop_);
+  if (mutation.is_heavy) batch.mark_heavy();
   get_store().commit(std::move(batch), id_, std::move(callback));
 }
 

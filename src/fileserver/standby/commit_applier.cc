@@ -41,8 +41,9 @@ struct CommitApplier::Batch {
 
 // Its commits share a transaction where they can. `error` stays set until all are durable.
 struct CommitApplier::Run : std::enable_shared_from_this<Run> {
-  Run(std::shared_ptr<Batch> owner, int index, std::shared_ptr<Inflow> target)
+  Run(std::shared_ptr<Batch> owner, int index, std::shared_ptr<Inflow> target, EventLoop& run_loop)
       : batch(std::move(owner)),
+        loop(run_loop),
         message(batch->request.runs(index)),
         error(*batch->reply.mutable_errors(index)),
         inflow(std::move(target)),
@@ -56,7 +57,8 @@ struct CommitApplier::Run : std::enable_shared_from_this<Run> {
          .on_done = std::bind_front(&Run::finish_transaction, shared_from_this()),
          .is_long_running = is_continuation || byte_count > kMaxInlineRunBytes ||
                             message.commits_size() > kMaxInlineCommitCount,
-         .is_heavy = batch->request.is_heavy()});
+         .is_heavy = batch->request.is_heavy(),
+         .completion_loop = &loop});
   }
 
   Result<std::string> apply_commits(volume::Transaction& transaction) {
@@ -86,6 +88,7 @@ struct CommitApplier::Run : std::enable_shared_from_this<Run> {
   }
 
   const std::shared_ptr<Batch> batch;
+  EventLoop& loop;
   const pb::ShipCommits::Run& message;
   pb::Error& error;
   const std::shared_ptr<Inflow> inflow;
@@ -143,8 +146,8 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& 
   const TimePoint queue_time = Clock::now() - sched::kQueueTimeout;
   for (int index = 0; index < batch->request.runs_size(); ++index) {
     const pb::ShipCommits::Run& message = batch->request.runs(index);
-    const auto run =
-        std::make_shared<Run>(batch, index, find_inflow(batch->call.get_identity().name, message));
+    const auto run = std::make_shared<Run>(
+        batch, index, find_inflow(batch->call.get_identity().name, message), loop);
     if (!run->inflow || !run->inflow->copy.is_usable()) {
       run->finish_transaction(make_detached_error(message.volume_id()));
       continue;
@@ -164,11 +167,11 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch, EventLoop& 
     store::DiskQueue& queue = run->inflow->copy.partition->get_storage().get_disk_queue();
     // A light run is only charged, because other volumes share its reply.
     const TimePoint time = queue_time + (is_heavy ? kMaxPermitWait : 0s);
-    queue.request_permit(demand, time, [run, &loop, &queue, demand](auto permit) {
+    queue.request_permit(demand, time, [run, &queue, demand](auto permit) {
       if (!permit) queue.charge_transfer(demand);
       run->permit = std::move(permit).value_or(nullptr);
       if (run->permit && !run->permit->has_waited) return run->submit_transaction();
-      loop.post([run] { run->submit_transaction(); });
+      run->loop.post([run] { run->submit_transaction(); });
     });
   }
 }
