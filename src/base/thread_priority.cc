@@ -14,7 +14,11 @@ namespace {
 // By ThreadPriority.
 constexpr std::array kNiceValues = {-10, -10, -5, 5, 13};
 
+// A sanitizer's locks spin, and a real-time thread would keep their holder off its CPU.
+constexpr bool kHasSpinLocks = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+
 void set_real_time(bool is_real_time) {
+  if (kHasSpinLocks) return;
   const sched_param parameters{.sched_priority = is_real_time ? 1 : 0};
   // Without privilege, a thread may not clear this flag again.
   sched_setscheduler(0, (is_real_time ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK,

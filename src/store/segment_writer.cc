@@ -18,7 +18,9 @@ constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
 // A sync costs as much CPU time as several commits. So a server that light users saturate syncs
 // less often than it could. Below 6,700 light commits a second, a sync outlasts its interval.
-constexpr Duration kFrameIntervalPerLightCommit = 150us;
+constexpr Duration kFrameIntervalPerCommit = 150us;
+// For this long after a light commit, heavy ones do not lengthen the interval.
+constexpr Duration kLightUserDuration = 100ms;
 constexpr Duration kMaxFrameInterval = 2500us;
 constexpr size_t kMaxSmallFrameBytes = 24 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
@@ -127,9 +129,10 @@ void SegmentWriter::run() {
   Result<> status;
   PollWindow poll_window;
   bool needs_confirmation = false;
+  TimePoint light_commit_time;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
-    // The kernel's worker for a flush preempts this thread, and a loop could then keep the CPU until
-    // the next tick. See journal/mutation-cost.md.
+    // The kernel's worker for a flush preempts this thread, and a loop could then keep the CPU
+    // until the next tick. See journal/mutation-cost.md.
     set_thread_priority(is_log ? ThreadPriority::kRealTime : ThreadPriority::kHigh);
     const int64_t commit_count = std::ssize(frame->commits);
     const int64_t light_count = std::ranges::count(frame->commits, false, &PendingCommit::is_heavy);
@@ -148,9 +151,12 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->pin.reset();
     leave_busy_cpu(Clock::now());
+    if (light_count > 0) light_commit_time = start_time;
     if (is_process_saturated(Clock::now())) {
+      const bool has_light_users = start_time < light_commit_time + kLightUserDuration;
       const Duration interval =
-          std::min(light_count * kFrameIntervalPerLightCommit, kMaxFrameInterval);
+          std::min((has_light_users ? light_count : commit_count) * kFrameIntervalPerCommit,
+                   kMaxFrameInterval);
       std::this_thread::sleep_for(start_time + interval - Clock::now());
     }
 

@@ -6,7 +6,8 @@
 
 namespace cellfs::store {
 
-// Repeats `try_lock` for about as long as a sleep and its wake-up take. Returns whether it succeeded.
+// Repeats `try_lock` for about as long as a sleep and its wake-up take. Returns whether it
+// succeeded.
 bool spin_until(auto try_lock) {
   constexpr Duration kMaxSpinTime = 20us;
   if (try_lock()) return true;

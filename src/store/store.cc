@@ -124,9 +124,9 @@ void Store::submit_to_log(WaitingCommit commit) {
     const std::lock_guard lock(patch_mutex_);
     std::ranges::move(commit.batch.patched_values_, std::back_inserter(submitted_patched_values_));
   }
-  log_writer_->append_commit(
-      commit.batch.get_operations(),
-      {std::move(commit.batch.pins_), std::move(commit.callback), commit.batch.completion_loop_, commit.batch.is_heavy_});
+  log_writer_->append_commit(commit.batch.get_operations(),
+                             {std::move(commit.batch.pins_), std::move(commit.callback),
+                              commit.batch.completion_loop_, commit.batch.is_heavy_});
 }
 
 void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result) {

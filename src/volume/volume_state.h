@@ -156,7 +156,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // Used only by the running transaction.
   VolumeInfo latest_info_;
-  InodeId first_new_inode_;  // This one and all later ones are from the latest epoch.
+  InodeId first_new_inode_;   // This one and all later ones are from the latest epoch.
   SessionId last_session_{};  // Of the last mutation of a user.
   uint64_t foreign_version_ = 0;
   bool is_stored_;

@@ -16,6 +16,7 @@ constexpr Duration kMaxPermitWait = sched::kTargetMirrorDelay * 4 / 3;
 // Larger runs would delay the loop's other work.
 constexpr int64_t kMaxInlineRunBytes = 64 * kKiB;
 constexpr int kMaxInlineCommitCount = 8;
+constexpr size_t kMaxHeavyThreadCount = 4;  // Each applies about 40,000 small commits a second.
 
 // A volume's commits cannot be reordered by user, so each volume counts as one user.
 sched::DiskAccountId make_disk_account(uint64_t volume_id) {
@@ -102,6 +103,11 @@ std::unexpected<Error> make_detached_error(uint64_t volume_id) {
   return make_error(ErrorCode::kConflict, "the attachment of volume {} has ended", volume_id);
 }
 
+CommitApplier::CommitApplier() {
+  const size_t count = std::clamp<size_t>(get_cpu_count() / 3, 1, kMaxHeavyThreadCount);
+  while (heavy_threads_.size() < count) heavy_threads_.emplace_back("heavy-apply");
+}
+
 void CommitApplier::add_handler(rpc::Server& server) {
   server.add_handler<pb::ShipCommits>(std::bind_front(&CommitApplier::receive_batch, this));
   server.add_handler<pb::ShipCommitsWithCredit>([this](rpc::Call call, auto request) {
@@ -113,7 +119,7 @@ void CommitApplier::receive_batch(rpc::Call call, pb::ShipCommits::Request reque
   call.mark_parked();
   const auto batch = std::make_shared<Batch>(std::move(call), std::move(request));
   if (!batch->request.is_heavy()) return apply_batch(batch, batch->call.get_loop());
-  EventLoop& loop = heavy_thread_.get_loop();
+  EventLoop& loop = heavy_threads_[heavy_batch_count_++ % heavy_threads_.size()].get_loop();
   loop.post([this, batch, &loop] { apply_batch(batch, loop); });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
@@ -15,6 +16,8 @@ namespace cellfs::fileserver {
 
 class CommitApplier {
  public:
+  CommitApplier();
+
   void add_handler(rpc::Server& server);
 
   void begin_attachment(VolumeId id, uint64_t attachment_id, std::string primary, StoredCopy copy);
@@ -38,7 +41,8 @@ class CommitApplier {
 
   std::mutex mutex_;
   std::unordered_map<VolumeId, std::shared_ptr<Inflow>> inflows_;  // Guarded by mutex_.
-  LoopThread heavy_thread_{"heavy-apply"};
+  std::deque<LoopThread> heavy_threads_;
+  std::atomic<size_t> heavy_batch_count_ = 0;
 };
 
 std::unexpected<Error> make_detached_error(uint64_t volume_id);

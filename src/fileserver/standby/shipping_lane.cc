@@ -23,6 +23,16 @@ constexpr size_t kMaxHeavyBatchCount = 16;
 // While a heavy batch is in flight, the next one collects commits for at most this long. A batch
 // costs both servers more CPU time than several commits do.
 constexpr Duration kHeavyBatchInterval = 2ms;
+// Light commits wait too, but only after a batch of several. From 4,000 commits a second on one
+// thread, these intervals grow to their maximum.
+constexpr Duration kBatchIntervalPerLightRun = 250us;
+constexpr Duration kMaxLightBatchInterval = 1ms;
+
+Duration get_batch_interval(bool is_heavy, int64_t run_count) {
+  if (is_heavy && run_count > 0) return kHeavyBatchInterval;
+  return run_count > 1 ? std::min(run_count * kBatchIntervalPerLightRun, kMaxLightBatchInterval)
+                       : 0s;
+}
 
 Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) {
   if (!reply) return std::unexpected(reply.error());
@@ -68,13 +78,13 @@ Task<> ShippingLane::send_empty_batch() {
 }
 
 void ShippingLane::collect_shipments() {
-  std::vector<ShipmentPtr> shipments;
-  {
-    const std::scoped_lock lock(mutex_);
-    shipments.swap(added_shipments_);
-    is_collection_scheduled_ = options_.is_heavy && !shipments.empty();
-  }
-  if (shipments.empty()) return collection_timer_.cancel();
+  std::unique_lock lock(mutex_);
+  std::vector<ShipmentPtr> shipments = std::exchange(added_shipments_, {});
+  const Duration interval = get_batch_interval(options_.is_heavy, std::ssize(shipments));
+  is_collection_scheduled_ = interval > 0s;
+  lock.unlock();
+  collection_timer_.cancel();
+  if (shipments.empty()) return;
   const TimePoint now = Clock::now();
   for (ShipmentPtr& shipment : shipments) {
     if (!shipment->is_active) continue;
@@ -83,12 +93,12 @@ void ShippingLane::collect_shipments() {
     } else if (!options_.is_heavy && shipment->mirror->is_backlog_heavy()) {
       options_.on_backlog(std::move(shipment));
     } else if (try_add_run(*shipment)) {
-      queue_.push_back(runs_.insert(runs_.end(), {std::move(shipment), now + kConfirmationTimeout}));
+      queue_.push_back(
+          runs_.insert(runs_.end(), {std::move(shipment), now + kConfirmationTimeout}));
     }
   }
+  if (interval > 0s) collection_timer_.start_at(now + interval, [this] { collect_shipments(); });
   start_batches();
-  if (options_.is_heavy)
-    collection_timer_.start_at(now + kHeavyBatchInterval, [this] { collect_shipments(); });
   if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
 }
 
@@ -111,8 +121,7 @@ void ShippingLane::start_batches() {
     spawn_task(ship_batch(), [this] {
       --batch_count_;
       start_batches();
-      // A lone writer does not wait for the timer.
-      if (options_.is_heavy && batch_count_ == 0) collect_shipments();
+      if (batch_count_ == 0) collect_shipments();  // A lone writer does not wait for the timer.
     });
   }
 }
@@ -187,7 +196,8 @@ void ShippingLane::finish_run(RunIterator run, const pb::ShipCommits::Run& messa
                 result.error().message);
     return mirror.mark_failed();
   }
-  const auto progress = mirror.confirm_commits(message.first_sequence() + message.commits_size() - 1);
+  const auto progress =
+      mirror.confirm_commits(message.first_sequence() + message.commits_size() - 1);
   if (shipment->is_overdue.exchange(false) || progress.has_caught_up)
     options_.on_change(shipment->volume);
   if (progress.has_backlog) options_.on_backlog(shipment);

@@ -64,8 +64,8 @@ class ShippingLane {
   rpc::Channel& get_channel();
   Task<> send_empty_batch();
   Task<> ship_batch();
-  Task<Result<pb::ShipCommits::Reply>> send_batch(
-      const pb::ShipCommitsWithCredit::Request& request, bool needs_credit);
+  Task<Result<pb::ShipCommits::Reply>> send_batch(const pb::ShipCommitsWithCredit::Request& request,
+                                                  bool needs_credit);
   void finish_run(RunIterator run, const pb::ShipCommits::Run& message, const Result<>& result);
   void check_deadlines();
 
