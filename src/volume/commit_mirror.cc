@@ -10,9 +10,9 @@ CommitMirror::Callback CommitMirror::add_commit(std::string record, Callback on_
   if (!record.empty() && !has_failed_ && !is_detached_) {
     backlog_bytes_ += record.size();
     has_failed_ = !is_synchronous && backlog_bytes_ > kMaxBacklogBytes;
-    notifies = backlog_.empty() || !is_heavy || has_failed_;
     backlog_.push_back(std::move(record));
     if (is_heavy) last_heavy_sequence_ = confirmed_sequence_ + backlog_.size();
+    notifies = backlog_.size() == 1 || !is_backlog_heavy_locked() || has_failed_;
   }
   const uint64_t sequence = has_failed_ ? UINT64_MAX : confirmed_sequence_ + backlog_.size();
   Waiter& waiter = waiters_.emplace_back(is_synchronous ? sequence : 0, std::move(on_done));
@@ -53,6 +53,10 @@ uint64_t CommitMirror::get_last_sequence() const {
 
 bool CommitMirror::is_backlog_heavy() const {
   const std::scoped_lock lock(mutex_);
+  return is_backlog_heavy_locked();
+}
+
+bool CommitMirror::is_backlog_heavy_locked() const {
   return backlog_bytes_ > kMaxLightBacklogBytes || last_heavy_sequence_ > confirmed_sequence_;
 }
 

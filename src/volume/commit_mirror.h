@@ -34,8 +34,8 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
   static constexpr size_t kMaxBacklogBytes = 64 * kMiB;
   static constexpr size_t kMaxLightBacklogBytes = 128 * kKiB;
 
-  // `on_backlog` runs on any thread when the backlog stops being empty, for each light record, and
-  // when the mirror fails. Mirrors to the same server have the same `id`.
+  // `on_backlog` runs on any thread when the backlog stops being empty, when it grows and is not
+  // heavy, and when the mirror fails. Mirrors to the same server have the same `id`.
   explicit CommitMirror(std::function<void()> on_backlog, sched::MirrorId id = 0)
       : on_backlog_(std::move(on_backlog)), id_(id) {}
 
@@ -73,6 +73,7 @@ class CommitMirror : public std::enable_shared_from_this<CommitMirror> {
     std::optional<Result<uint64_t>> position;
   };
 
+  bool is_backlog_heavy_locked() const;
   void complete_waiters(std::unique_lock<std::mutex>& lock);
 
   const std::function<void()> on_backlog_;
