@@ -189,7 +189,11 @@ TEST_F(TransactionTest, ByteQuotaBoundsHardLinksAndLongAcls) {
   };
   const auto try_set_acl = [&](int entry_count) {
     pb::Acl acl;
-    for (int index = 1; index <= entry_count; ++index) acl.add_entries()->set_principal(index);
+    for (int index = 1; index <= entry_count; ++index) {
+      pb::AclEntry& entry = *acl.add_entries();
+      entry.set_principal(index);
+      entry.set_rights(1);  // An entry without rights is not inherited.
+    }
     return get_error_code(volume_->mutate_and_wait(
         [&](Transaction& transaction) { return transaction.set_acl(kRootInode, acl); }));
   };
