@@ -52,6 +52,7 @@ TEST_F(CompletionTest, CommitsFromDifferentLoopsArePublishedInOrder) {
   EXPECT_EQ(read_file(file), "0");
 
   std::jthread thread([&] { first_loop.run(); });
+  first.get();
   third.get();
   EXPECT_EQ(read_file(file), "3");
   first_loop.stop();
