@@ -37,4 +37,21 @@ expect what Debian's Samba does not do. Times after 2262 are clamped. `test_gate
 
 ## 200 users
 
-MEASUREMENTS
+`bench/gateway_logins.py`, with the cell, the KDC, the gateway and the clients on the same 14 CPUs. A login is a whole `smbclient` that connects and lists the home.
+
+| | Median | Maximum |
+|---|---|---|
+| First login, one at a time | 163 ms | 196 ms |
+| Login of a user who has a mount | 109 ms | 144 ms |
+| 100 first logins at once | 692 ms | 1,621 ms |
+
+| For each idle, connected user | Memory (PSS) | Threads | CPU |
+|---|---|---|---|
+| smbd | 0.95 MiB | 1 | 0.002% |
+| The mount and its watchdog | 6.0 MiB | 33 | 0.11% |
+| `gateway maintain` | 0.04 MiB | 0 | 0.008% |
+
+One client wrote 198 MB/s and read 364 MB/s, encrypted twice. An earlier run on busy CPUs had 5.5 MiB for a mount, and first logins of 195 ms.
+
+So 200 users take 1.4 GiB and a quarter of a CPU. The threads looked like the limit, but nearly all sleep, and they are started early on purpose
+(a user can reach `RLIMIT_NPROC` later). They count only against systemd's default `TasksMax`, which the package lifts for smbd. The mount was left as it is.

@@ -3,7 +3,6 @@
 import os
 import re
 import subprocess
-import uuid
 
 import pytest
 
@@ -34,12 +33,15 @@ def gateway(cell, tmp_path_factory):
         yield gateway
 
 
-@pytest.fixture
-def add_user(cell, gateway, tmp_path):
+@pytest.fixture(scope="module")
+def add_user(cell, gateway):
+    # A later change of /users would wait for the leases of the mounts that tests have killed.
+    names = [f"user{index}" for index in range(30)]
+    (cell.directory / "people.csv").write_text("\n".join(["user", *names]))
+    cell.run("user", "import", cell.directory / "people.csv")
+
     def add():
-        name = f"u{uuid.uuid4().hex[:8]}"
-        (tmp_path / "people.csv").write_text(f"user\n{name}\n")
-        cell.run("user", "import", tmp_path / "people.csv")
+        name = names.pop()
         gateway.add_account(name)
         return name
 

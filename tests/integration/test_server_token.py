@@ -120,9 +120,12 @@ def test_move_does_not_use_a_copy_that_another_server_has_staged(cell):
     name = cell.create_volume("--server", "file-0")
     cell.write_file(f"{name}:/file", b"text")
     volume_id = cell.run_json("volume", "show", name)["id"]
-    # The pull fails, but leaves a copy of a later job, which would refuse every earlier one.
-    source = f'source {{ volume_id: {volume_id} server: "file-2" snapshot_id: 9 }}'
-    call_as_server(cell, "file-1", "StageMove", f"{source} job_id: 9999")
+    # file-1 has no entry of the volume. The pull fails, but leaves an empty copy.
+    request = f'source {{ volume_id: {volume_id} server: "file-2" snapshot_id: 9 }} job_id: 9999'
+    assert UNASSIGNED not in call_as_server(cell, "file-1", "StageMove", request)
+    with pytest.raises(CallError, match=UNASSIGNED):
+        call_method(cell, cell.get_node_config_path("file-0").with_name("server.token"), "file-1",
+                    "StageMove", request.replace("file-2", "file-0"))
     cell.run("volume", "move", name, "file-1")
     assert cell.read_file(f"{name}:/file") == b"text"
 

@@ -130,7 +130,8 @@ class Gateway:
 @contextlib.contextmanager
 def run_gateway(cell, directory):
     """Needs the environment of kerberos.run_realm."""
-    with run_lab_machine(cell, directory, packages=["samba"]) as machine:
+    packages = ["samba", "samba-testsuite", "winbind"]  # smbtorture links a library of winbind.
+    with run_lab_machine(cell, directory, packages) as machine:
         gateway = Gateway(cell, machine)
         try:
             gateway.install()
