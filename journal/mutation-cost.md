@@ -22,3 +22,43 @@ the log, the cleaner and checkpoints 8 µs. That is 50 µs, or 160,000 a second 
 **A sync's tail is the scheduler's.** On busy CPUs, a direct write of 16 KiB took 0.15 ms and its `fdatasync` 3.8 ms. The kernel's tracepoints showed the device finishing the flush within 0.15 ms.
 But a kernel worker submits the flush, and preempts the caller to do so. The CPU then went to the other runnable thread until the next tick, 4 ms later. That matches the commit stage's p99 of 3.3 to 4.1 ms in
 [loop stalls](loop-stalls.md).
+
+## The regression at a round trip of 3 ms
+
+[The room failure](room-failure.md#a-regression-bulk-writes-with-standbys) suspected that heavy commits wait for the standby's credit. We filled 1,000 volumes with standbys on three servers through `bench/delay_loopback.py`,
+with the data on tmpfs. An import is bound by latency, because each volume has one heavy batch in flight, and credit adds a round trip and the wait for the link's window to each. Times are in seconds, one run each.
+
+| Round trip | No standbys | Every batch takes credit | Above 64 KiB | **Above 256 KiB** | Above 1 MiB | None does |
+|---|--:|--:|--:|--:|--:|--:|
+| 3 ms | 2.8 | 5.6 | | | | 3.9 |
+| 3 ms, and stalls of 2 ms on average | 2.4 | 10.4, 8.9 | 5.7 | **4.6** | 4.7 | 4.8, 4.7 |
+
+Credit is there to keep bursts off the link. A batch of small commits is no burst, since they have just arrived at the pace of their users' credit. A large commit is one, because it was assembled from many grants.
+We rejected taking credit only beside light users, because a real import always has some. This reproduces a factor of two, not the four seen between machines. That run also had three loops
+and the other threads confined to one CPU, which 0.6.0 reverted.
+
+## Changes
+
+"Quiet" is an idle machine with 32 EPYC vCPUs and one virtual disk, 8 of them for `file-0`, running `mutation_capacity` for 9 s. **Each figure is one run.**
+
+| Change | Evidence for it alone |
+|---|---|
+| The locks of the log and the disk queue spin for 20 µs before they sleep | Quiet, 100,000 offered: 71,800 completed without it, and 92,400 with it. The loops' context switches fall from 27,000 to 12,000 a second |
+| A commit completes on the loop that made it, in one task for each loop and frame. The thread for heavy completions is gone | The log's thread falls from 10.5 µs for each mutation on tmpfs to 3.7 on the quiet machine's disk. Not a controlled pair |
+| The log's thread has real-time priority | Quiet, 100,000 offered: 89,900 against 92,400, which is noise. Shared machine, 40,000 on 5 CPUs: p99 41 ms against 23 |
+| A volume may have a second light run in flight, which repeats the first | Not measured alone. A standby of 0.6 already skips commits that it has, so the protocol is unchanged |
+| Light runs of a busy loop leave up to 1 ms apart | Shared machine, 22,000 on 4 CPUs: the standby's context switches fall from 17,000 to 10,000 a second, and its CPU time by 5%. The primary's is unchanged, and the median rises by 0.8 ms |
+| The windows of writes are four times as large while syncs are prompt | Simulated, with completions that wait 30 ms for a CPU: 26 to 217 MB/s. The paced rate grows only while it is used, and the window kept it unused |
+| A standby's window counts the time from the local sync | The same simulation with a standby: 33 to 203 MB/s |
+| Up to four threads apply heavy runs | Not measured alone. One took 24 µs for each commit |
+| Heavy commits space the syncs while there is no light one | Not measured alone. Without spacing, the log's thread of an overloaded `night_capacity` took 0.42 cores instead of 0.24 |
+
+A volume's pending commits all complete on the loop of the first, which keeps their order without a lock. The cost is that a light commit can wait for another loop.
+
+## Wrong guesses, and what was not built
+
+- **We expected serialization and copies to lead.** Together with allocation they are 15 of 88 µs, in dozens of functions. Sleeping on three short locks cost more, and showed only as the kernel's time.
+- **Applying the primary's result on the standby.** [The earlier estimate](commit-path.md#a-standbys-cpu-time-barely-cut) of a tenth stands, and the primary is the bottleneck: 97 µs against the standby's 55, at 40,000 a second on 4 CPUs.
+- **The tenfold amplification of small commits** is a block of padding and a block of zeros for each frame, so it vanishes under load: at 80,000 a second, 295 MB/s of data took 525 MB/s of writes, with the cleaner's.
+  Reusing segment files would save the zeros and the metadata writes of a sync, but changes what recovery finds after the last frame.
+- A larger window for light writes alone changed nothing at 100,000 offered (90,400 against 92,400), nor did spacing the syncs of an unsaturated server (90,200).
