@@ -12,7 +12,8 @@ class Client {
  public:
   Client(EventLoop& loop, rpc::Credentials credentials, uint16_t port, Workload workload,
          std::latch& connected)
-      : workload_(workload),
+      : loop_(loop),
+        workload_(workload),
         connected_(connected),
         channel_(loop, std::move(credentials), {kServerName, fmt::format("127.0.0.1:{}", port)},
                  SessionId{}) {}
@@ -28,6 +29,7 @@ class Client {
         });
   }
 
+  EventLoop& get_loop() const { return loop_; }
   uint64_t get_reply_count() const { return reply_count_; }
 
  private:
@@ -40,11 +42,13 @@ class Client {
   void handle_reply(uint32_t method_id, const Result<std::string_view>& reply) {
     if (reply) {
       CHECK(reply->ends_with(get_reply(method_id).value()));
-      if (reply_count_++ == 0) connected_.count_down();
+      // The calls of connected clients would slow the handshakes of the rest.
+      if (reply_count_++ == 0) return connected_.count_down();
     }
     if (reply || reply.error().code != ErrorCode::kCancelled) start_call();
   }
 
+  EventLoop& loop_;
   Workload workload_;
   std::latch& connected_;
   uint64_t call_count_ = 0;
@@ -63,7 +67,7 @@ double measure_call_rate(const ClientOptions& options, const std::vector<uint16_
     Client& client = clients.emplace_back(loops[index * loops.size() / options.connection_count],
                                           rpc::Credentials{tls, std::to_string(index + 1)},
                                           ports[index % ports.size()], options.workload, connected);
-    for (size_t count = 0; count < options.depth; ++count) client.start_call();
+    client.start_call();
   }
   std::list<std::jthread> threads;
   for (EventLoop& loop : loops) {
@@ -78,6 +82,10 @@ double measure_call_rate(const ClientOptions& options, const std::vector<uint16_
     return count;
   };
   connected.wait();
+  for (Client& client : clients) {
+    for (size_t count = 0; count < options.depth; ++count)
+      client.get_loop().post([&client] { client.start_call(); });
+  }
   const TimePoint start_time = Clock::now();
   const uint64_t start_count = count_replies();
   std::this_thread::sleep_for(options.duration_s * 1s);
