@@ -17,6 +17,7 @@ struct alignas(64) BusyPeriod {
   std::atomic<TimePoint> start_time = TimePoint::max();
 };
 std::array<BusyPeriod, CPU_SETSIZE> busy_periods_by_cpu;
+std::atomic<bool> are_cpus_divided = false;
 thread_local BusyPeriod* own_busy_period = nullptr;  // Of a pinned thread.
 
 cpu_set_t get_process_cpus() {
@@ -48,6 +49,8 @@ void confine_thread(pid_t thread_id, size_t first_index) {
   sched_setaffinity(thread_id, sizeof(cpus), &cpus);
 }
 
+void set_cpu_division(bool is_divided) { are_cpus_divided = is_divided; }
+
 void report_busy_period(TimePoint start_time) {
   if (own_busy_period != nullptr)
     own_busy_period->start_time.store(start_time, std::memory_order_relaxed);
@@ -57,7 +60,7 @@ void leave_busy_cpu(TimePoint now) {
   thread_local TimePoint next_attempt_time;
   const TimePoint start_time =
       busy_periods_by_cpu[static_cast<size_t>(sched_getcpu()) % CPU_SETSIZE].start_time;
-  if (start_time > now - kMinMigrationInterval || now < next_attempt_time) return;
+  if (start_time > now - kMinMigrationInterval || now < next_attempt_time || are_cpus_divided) return;
   next_attempt_time = now + kMinMigrationInterval;
 
   const cpu_set_t cpus = get_process_cpus();

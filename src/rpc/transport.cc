@@ -26,12 +26,21 @@ bool has_partial_fragment(const FrameHeader& header, size_t input_size) {
 }  // namespace
 
 Transport::Transport(EventLoop& loop, FileDescriptor socket, std::function<void()> on_ready)
-    : loop_(loop), socket_(std::move(socket)), on_ready_(std::move(on_ready)) {
-  // Edge-triggered, so a connection that waits for its turn costs no system call.
-  loop_.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+    : socket_(std::move(socket)), on_ready_(std::move(on_ready)) {
+  attach_to_loop(loop);
 }
 
-Transport::~Transport() { loop_.unwatch_descriptor(socket_.get()); }
+Transport::~Transport() { detach_from_loop(); }
+
+void Transport::attach_to_loop(EventLoop& loop) {
+  loop_ = &loop;
+  // Edge-triggered, so a connection that waits for its turn costs no system call.
+  loop.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+}
+
+void Transport::detach_from_loop() {
+  if (loop_ != nullptr) std::exchange(loop_, nullptr)->unwatch_descriptor(socket_.get());
+}
 
 void Transport::handle_events(uint32_t events) {
   is_closed_by_peer_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;

@@ -30,6 +30,10 @@ class Transport : private Watcher {
   Transport(EventLoop& loop, FileDescriptor socket, std::function<void()> on_ready);
   ~Transport() override;
 
+  // Between these two, it may pass to the thread of `loop`, and no other method may be called.
+  void detach_from_loop();
+  void attach_to_loop(EventLoop& loop);
+
   // Must precede `receive`. Frames may be queued earlier, and are sent after the handshake.
   [[nodiscard]] Result<> start_handshake(std::unique_ptr<TlsHandshake> handshake);
   // For a server, before start_handshake.
@@ -72,7 +76,7 @@ class Transport : private Watcher {
   Result<> process_record(std::string_view record);
   void seal_next_chunk(size_t max_payload_size);
 
-  EventLoop& loop_;
+  EventLoop* loop_ = nullptr;
   FileDescriptor socket_;
   bool is_readable_ = false;
   bool is_writable_ = false;

@@ -1,31 +1,32 @@
 #include "runtime/cpu_partition.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <filesystem>
+#include <utility>
 
 #include "base/cpu_affinity.h"
-#include "base/result.h"
+#include "base/thread_pool.h"
 #include "base/thread_priority.h"
 
 namespace cellfs {
 namespace {
 
-constexpr Duration kSampleInterval = 200ms;
-// Of the loops' CPUs. If the other threads become the bottleneck, the loops fall below the second.
-constexpr double kConfinementUtilization = 0.7;
-constexpr double kReleaseUtilization = 0.6;
+// These three are fractions of the dedicated loops' CPUs.
+constexpr double kMinHeavyUtilization = 0.2;
+constexpr double kMinLightUtilization = 0.01;
+constexpr double kMaxLightUtilization = 0.65;
+// If more users wait, the overload is everybody's, and capacity ends it soonest.
+constexpr double kMaxWaitingUserCount = 16;
+// Widens all of these bounds while the CPUs are divided.
+constexpr double kHysteresisFactor = 1.2;
 
 }  // namespace
 
-CpuPartition::CpuPartition(EventLoop& timer_loop, size_t loop_count)
-    : loops_(loop_count), timer_(timer_loop) {
-  if (loop_count < get_cpu_count())
-    timer_.start_at(Clock::now() + kSampleInterval, [this] { sample_utilization(); });
-}
+CpuPartition::CpuPartition(size_t loop_count)
+    : loop_thread_ids_(loop_count),
+      dedicated_loop_count_(std::min(loop_count, compute_loop_count(get_cpu_count()))) {}
 
 bool CpuPartition::applies_to(size_t loop_count) {
   const size_t cpu_count = get_cpu_count();
@@ -33,30 +34,29 @@ bool CpuPartition::applies_to(size_t loop_count) {
 }
 
 void CpuPartition::pin_loop(size_t index) {
-  CHECK(pthread_getcpuclockid(pthread_self(), &loops_[index].cpu_clock) == 0);
-  loops_[index].thread_id = gettid();
+  loop_thread_ids_[index] = gettid();
   pin_thread(index);
   set_thread_priority(ThreadPriority::kEventLoop);
 }
 
-void CpuPartition::sample_utilization() {
-  const TimePoint now = Clock::now();
-  timer_.start_at(now + kSampleInterval, [this] { sample_utilization(); });
-  Duration cpu_time{0};
-  for (const Loop& loop : loops_) {
-    timespec time{};
-    if (loop.thread_id == 0 || clock_gettime(loop.cpu_clock, &time) != 0) return;
-    cpu_time += Duration(to_nanoseconds(time));
-  }
-  update_confinement(to_seconds(cpu_time - std::exchange(sampled_cpu_time_, cpu_time)) /
-                     to_seconds(now - std::exchange(sample_time_, now)) / loops_.size());
+bool CpuPartition::should_divide(const Demand& demand) const {
+  const double factor = is_divided_ ? kHysteresisFactor : 1;
+  const double light_utilization = demand.light_cpu_count / dedicated_loop_count_;
+  return dedicated_loop_count_ < get_cpu_count() &&
+         demand.heavy_cpu_count / dedicated_loop_count_ > kMinHeavyUtilization / factor &&
+         light_utilization > kMinLightUtilization / factor &&
+         light_utilization < kMaxLightUtilization * factor &&
+         demand.waiting_user_count < kMaxWaitingUserCount * factor;
 }
 
-void CpuPartition::update_confinement(double utilization) {
-  const bool was_confined = std::exchange(
-      is_confined_, utilization > (is_confined_ ? kReleaseUtilization : kConfinementUtilization));
+std::optional<size_t> CpuPartition::update_division(const Demand& demand) {
+  const bool was_divided = std::exchange(is_divided_, should_divide(demand));
+  set_cpu_division(is_divided_);
   // It is repeated for threads that have started or have moved themselves meanwhile.
-  if (is_confined_ || was_confined) set_affinity_of_other_threads(is_confined_ ? loops_.size() : 0);
+  if (is_divided_ || was_divided)
+    set_affinity_of_other_threads(is_divided_ ? dedicated_loop_count_ : 0);
+  if (is_divided_ == was_divided) return std::nullopt;
+  return is_divided_ ? dedicated_loop_count_ : loop_thread_ids_.size();
 }
 
 void CpuPartition::set_affinity_of_other_threads(size_t first_cpu_index) const {
@@ -64,8 +64,7 @@ void CpuPartition::set_affinity_of_other_threads(size_t first_cpu_index) const {
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end;
        entry.increment(error)) {
     const auto thread_id = static_cast<pid_t>(std::stol(entry->path().filename()));
-    const bool is_loop =
-        std::ranges::any_of(loops_, [&](const Loop& loop) { return loop.thread_id == thread_id; });
+    const bool is_loop = std::ranges::any_of(loop_thread_ids_, [&](pid_t id) { return id == thread_id; });
     // The main thread's affinity defines the process's CPUs.
     if (!is_loop && thread_id != getpid()) confine_thread(thread_id, first_cpu_index);
   }

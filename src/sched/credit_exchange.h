@@ -25,17 +25,23 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
     ~Connection() = default;
   };
 
-  // Both must outlive it. `leave_gate` must precede its removal from the pool and its destruction.
-  CreditExchange(Connection& connection, CpuGate& gate) : connection_(connection), gate_(gate) {}
+  // `connection` must outlive it, and `gate` its use. `leave_gate` must precede its removal from
+  // the pool and its destruction.
+  CreditExchange(Connection& connection, CpuGate& gate) : connection_(connection), gate_(&gate) {}
 
   // `user_flow` is shared by the user's connections on this loop. Must precede the first frame.
   void join_gate(CpuGate::UserFlow& user_flow) { user_flow_ = &user_flow; }
+  // The same after `leave_gate`, for a connection that has migrated to the loop of `gate`.
+  void join_gate(CpuGate& gate, CpuGate::UserFlow& user_flow) {
+    gate_ = &gate;
+    join_gate(user_flow);
+  }
   void leave_gate();
 
   // Granted calls count as the gate's backlog while their connection waits for a turn.
   void set_awaiting_turn(bool is_awaiting);
   // Whether the user has used more than a share of the CPUs while others wait for them.
-  bool is_over_cpu_share() const { return user_flow_ && gate_.is_over_share(*user_flow_); }
+  bool is_over_cpu_share() const { return user_flow_ && gate_->is_over_share(*user_flow_); }
   void record_cpu_time(Duration time);
   // The input of the turn that begins has reached the kernel at `arrival_time`, and the loop has
   // seen it at `poll_time`.
@@ -62,7 +68,7 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
   void pass_gate(const CpuGate::Admission& admission, TimePoint now);
 
   Connection& connection_;
-  CpuGate& gate_;
+  CpuGate* gate_;
   CpuGate::UserFlow* user_flow_ = nullptr;
   Duration cpu_backlog_{0};  // As added to that of the gate.
   Duration input_wait_{0};

@@ -9,9 +9,11 @@ ServerConnection& get_connection(const Call::State& call) {
   return static_cast<ServerConnection&>(*call.peer);
 }
 
+// For a connection with an unanswered call, which keeps it on its shard.
 template <typename Function>
-void run_on_shard(Shard& shard, Function function) {
-  shard.is_current_thread() ? function() : shard.post(std::move(function));
+void run_on_shard(ServerConnection& connection, Function function) {
+  if (connection.get_shard().is_current_thread()) return function();
+  connection.get_mailbox().post([function = std::move(function)](Shard&) mutable { function(); });
 }
 
 // Serializes on the calling thread, which spares the connection's loop.
@@ -24,9 +26,8 @@ void send_answer(std::unique_ptr<Call::State> call, FrameType type, const Messag
                              .timeout_ms = parked_ms},
                             &message);
   if (!frame) return send_answer(std::move(call), FrameType::kError, to_proto(frame.error()));
-  const std::shared_ptr<Peer> peer = call->peer;  // Keeps the shard alive during the post.
   ServerConnection& connection = get_connection(*call);
-  run_on_shard(connection.get_shard(),
+  run_on_shard(connection,
                [&connection, call = std::move(call), frame = *std::move(frame)]() mutable {
                  connection.get_calls().finish_call(*call, std::move(frame));
                });
@@ -86,7 +87,7 @@ void Call::mark_parked() {
   if (state_->park_time) return;
   state_->park_time = Clock::now();
   ServerConnection& connection = get_connection(*state_);
-  run_on_shard(connection.get_shard(),
+  run_on_shard(connection,
                [&connection, peer = state_->peer, header = state_->header,
                 queue_time = state_->queue_time, memory_size = state_->memory_size] {
                  connection.get_calls().park_call(header, queue_time, memory_size);

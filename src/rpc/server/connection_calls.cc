@@ -130,6 +130,7 @@ void ConnectionCalls::execute_call(const ServerContext::Method& method, const Fr
   const int64_t memory_size = estimate_memory_size(header);
   shard.add_memory_usage(account, memory_size);
   add_active_calls(header, arrival_time_, 1);
+  ++unanswered_call_count_;
   is_in_handler_ = true;
   auto call = std::make_unique<Call::State>(
       connection_.shared_from_this(), connection_.get_identity().get_identity(), header,
@@ -169,6 +170,7 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
   Shard& shard = connection_.get_shard();
   Account& account = *connection_.get_account();
   const TimePoint now = Clock::now();
+  --unanswered_call_count_;
   if (!call.park_time) add_active_calls(call.header, call.queue_time, -1);
   if (call.is_refused) {
     connection_.record_refusal(pb::REFUSAL_REASON_RESOURCE_QUEUE);

@@ -58,6 +58,7 @@ class ConnectionCalls {
   pb::CallClass get_class() const { return call_class_; }
   // No call with a later ID has been executed.
   uint32_t get_last_call_id() const { return last_call_id_; }
+  bool has_unanswered_calls() const { return unanswered_call_count_ > 0; }
   size_t get_memory_size() const { return assembler_.get_memory_size(); }
 
  private:
@@ -80,6 +81,7 @@ class ConnectionCalls {
   sched::CreditLedger& ledger_;
   pb::CallClass call_class_ = pb::CALL_CLASS_USER;
   uint32_t last_call_id_ = 0;
+  uint32_t unanswered_call_count_ = 0;
   uint32_t lease_call_count_ = 0;  // Since begin_input.
   bool is_in_handler_ = false;
   bool has_executed_call_ = false;  // One that needed credit.

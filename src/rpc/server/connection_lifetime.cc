@@ -26,16 +26,17 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
                                    FileDescriptor socket, const ClientDigests& digests)
     : shard_(std::move(shard)),
       account_(std::move(account)),
+      mailbox_(std::make_shared<ConnectionMailbox>(shard_)),
       transport_(std::in_place, shard_->get_loop(), std::move(socket), [this] { handle_ready(); }),
       identity_(*shard_->get_context().options.authenticator),
-      timer_(shard_->get_loop()),
+      timer_(std::in_place, shard_->get_loop()),
       id_(++shard_->get_context().accepted_count),
       digests_(digests) {
   transport_->enable_receive_timestamps();
   // Its silence before the accept counts, so that it is evicted before a handshake in progress.
   if (get_unread_size(transport_->get_socket()) == 0)
     receive_time_ = Clock::now() - kAcceptDeferral;
-  timer_.start_at(Clock::now() + sched::kQueueTimeout, [this] { check_handshake(); });
+  timer_->start_at(Clock::now() + sched::kQueueTimeout, [this] { check_handshake(); });
 }
 
 void ServerConnection::record_end() {
@@ -53,8 +54,8 @@ void ServerConnection::request_handshake() {
 }
 
 void ServerConnection::post_expedite() {
-  shard_->post(
-      [self = shared_from_this()] { self->shard_->get_handshakes().expedite_connection(self); });
+  mailbox_->post(
+      [self = shared_from_this()](Shard& shard) { shard.get_handshakes().expedite_connection(self); });
 }
 
 bool ServerConnection::promote_key_exchange() {
@@ -114,13 +115,14 @@ Result<> ServerConnection::register_session(SessionId session) {
   }
   channel_binding_ = transport_->get_channel_binding();
   shard_->add_memory_usage(*account_, -std::exchange(buffer_size_, 0));
-  account_ = shard_->assign_account(*this, identity);
+  shard_->release_connection(*this, *account_);
+  account_ = shard_->adopt_connection(*this, identity);
   const std::string address = format_peer_address(transport_->get_socket());
   host_ = address.substr(0, address.rfind(':'));
   credits_.join_gate(account_->gate_flow);
   shard_->get_context().credits.add_member(credits_, identity.user, host_);
   phase_ = Phase::kEstablished;
-  timer_.cancel();
+  timer_->cancel();
   ++shard_->get_metrics().handshake_count;
   shard_->get_handshakes().release_slot(Clock::now());
   return {};
@@ -130,15 +132,15 @@ void ServerConnection::update_buffer_size() {
   const size_t size = transport_ ? transport_->get_memory_size() + calls_.get_memory_size() : 0;
   if (size == buffer_size_) return;
   shard_->add_memory_usage(*account_, size - std::exchange(buffer_size_, size));
-  if (size > 0 && timer_.get_expiry_time() == TimePoint::max()) {
-    timer_.start_at(Clock::now() + kProgressInterval, [this] { check_progress(); });
+  if (size > 0 && timer_->get_expiry_time() == TimePoint::max()) {
+    timer_->start_at(Clock::now() + kProgressInterval, [this] { check_progress(); });
   }
 }
 
 void ServerConnection::check_progress() {
   if (buffer_size_ == 0) return;
   if (std::exchange(transferred_bytes_, 0) == 0) return evict(pb::REFUSAL_REASON_SLOW_CLIENT);
-  timer_.start_at(Clock::now() + kProgressInterval, [this] { check_progress(); });
+  timer_->start_at(Clock::now() + kProgressInterval, [this] { check_progress(); });
 }
 
 void ServerConnection::check_handshake() {
@@ -156,7 +158,7 @@ void ServerConnection::check_handshake() {
                              now - get_receive_time() >= kContendedHandshakeTimeout;
   if (blocks_others || now - handshake_start_time_ >= kHandshakeTimeout)
     return evict(pb::REFUSAL_REASON_SLOW_CLIENT);
-  timer_.start_at(now + interval, [this] { check_handshake(); });
+  timer_->start_at(now + interval, [this] { check_handshake(); });
 }
 
 bool ServerConnection::is_responsive() const {
@@ -170,7 +172,7 @@ bool ServerConnection::poll_for_end() const {
 }
 
 void ServerConnection::post_close() {
-  shard_->post([self = shared_from_this()] { self->close(); });
+  mailbox_->post([self = shared_from_this()](Shard&) { self->close(); });
 }
 
 void ServerConnection::evict(pb::RefusalReason reason) {
@@ -190,7 +192,7 @@ void ServerConnection::close_with_error(const Error& error) {
 
 void ServerConnection::close() {
   record_end();
-  const Phase phase = std::exchange(phase_, Phase::kClosed);
+  const Phase phase = phase_.exchange(Phase::kClosed);
   if (phase == Phase::kClosed) return;
   const std::shared_ptr<Peer> self = shared_from_this();
   credits_.leave_gate();
@@ -203,10 +205,11 @@ void ServerConnection::close() {
   }
   shard_->get_scheduler().cancel(*this);
   TurnScheduler::cancel_flush(*this);
-  timer_.cancel();
+  timer_->cancel();
   transport_.reset();
   update_buffer_size();
-  shard_->remove_connection(*this, *account_);
+  --shard_->get_context().connection_count;
+  shard_->release_connection(*this, *account_);
   if (phase == Phase::kHandshaking) shard_->get_handshakes().release_slot(Clock::now());
   if (phase == Phase::kEstablished) {
     for (const auto& handler : shard_->get_context().disconnect_handlers) handler(self);

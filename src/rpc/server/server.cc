@@ -77,6 +77,26 @@ struct Server::State {
     });
   }
 
+  struct CpuSample {
+    TimePoint time;
+    double light_time_ns = 0;
+    double heavy_time_ns = 0;
+  };
+
+  void schedule_cpu_division(const CpuSample& previous) {
+    division_timer.start_at(previous.time + CpuPartition::kUpdateInterval, [this, previous] {
+      const CpuSample sample{Clock::now(), sum_metric(&ShardMetrics::light_time_ns),
+                             sum_metric(&ShardMetrics::heavy_time_ns)};
+      const double elapsed_ns = (sample.time - previous.time) / 1ns;
+      const std::optional<size_t> loop_count = cpus->update_division(
+          {.light_cpu_count = (sample.light_time_ns - previous.light_time_ns) / elapsed_ns,
+           .heavy_cpu_count = (sample.heavy_time_ns - previous.heavy_time_ns) / elapsed_ns,
+           .waiting_user_count = context->credits.get_load(sample.time)});
+      if (loop_count) context->active_shard_count = *loop_count;
+      schedule_cpu_division(sample);
+    });
+  }
+
   template <typename Projection>
   double sum_metric(Projection projection) const {
     double sum = 0;
@@ -89,6 +109,7 @@ struct Server::State {
   // Has its own thread, because a connection storm would starve the users of a shard that accepted.
   EventLoop accept_loop;
   std::optional<CpuPartition> cpus;
+  Timer division_timer{accept_loop};
   std::vector<std::jthread> threads;
   FileDescriptor listener;
   uint16_t port = 0;
@@ -114,9 +135,12 @@ Server::Server(ServerOptions options) : state_(std::make_unique<State>()) {
     options.max_connection_count =
         compute_connection_limit(raise_descriptor_limit(), options.partition_count);
   }
-  state_->context->options = std::move(options);
-  while (state_->shards.size() < state_->context->options.thread_count) {
-    state_->shards.push_back(std::make_shared<Shard>(state_->context));
+  ServerContext& context = *state_->context;
+  context.active_shard_count = options.thread_count;
+  context.options = std::move(options);
+  for (size_t index = 0; index < context.options.thread_count; ++index) {
+    state_->shards.push_back(std::make_shared<Shard>(state_->context, index));
+    context.shards.push_back(state_->shards.back());
   }
 }
 
@@ -148,8 +172,10 @@ Result<> Server::start() {
   state_->port = get_local_port(state_->listener.get());
   state_->accept_timer.emplace(state_->accept_loop);
   state_->watch_listener();
-  if (CpuPartition::applies_to(options.thread_count))
-    state_->cpus.emplace(state_->accept_loop, options.thread_count);
+  if (CpuPartition::applies_to(options.thread_count)) {
+    state_->cpus.emplace(options.thread_count);
+    state_->schedule_cpu_division({.time = Clock::now()});
+  }
   for (const auto& shard : state_->shards) {
     const size_t index = state_->threads.size();
     const std::string name = fmt::format("{}-{}", options.thread_name, index);
@@ -173,6 +199,11 @@ void Server::stop() {
   state_->listener = {};
 }
 
+void Server::set_active_loop_count(size_t count) {
+  CHECK(count > 0 && count <= state_->shards.size());
+  state_->context->active_shard_count = count;
+}
+
 uint16_t Server::get_port() const { return state_->port; }
 
 const std::shared_ptr<const auth::Authenticator>& Server::get_authenticator() const {
@@ -185,6 +216,9 @@ void Server::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_rpc_accepted_connections_total", context.accepted_count);
   add_metric(status, "cellfs_rpc_handshakes_total",
              state_->sum_metric(&ShardMetrics::handshake_count));
+  add_metric(status, "cellfs_rpc_active_loops", context.active_shard_count);
+  add_metric(status, "cellfs_rpc_migrations_total",
+             state_->sum_metric(&ShardMetrics::migration_count));
   add_metric(status, "cellfs_rpc_received_calls_total",
              state_->sum_metric(&ShardMetrics::received_call_count));
   add_metric(status, "cellfs_rpc_memory_bytes", state_->sum_metric(&ShardMetrics::memory_bytes));

@@ -60,7 +60,7 @@ class Call {
   const std::shared_ptr<Peer>& get_peer() const;
   // In the past once the connection has ended, because the caller may have been killed.
   TimePoint get_deadline() const;
-  EventLoop& get_loop() const;  // The connection's loop.
+  EventLoop& get_loop() const;  // The connection's loop, until the call is answered.
   // From when its wait for a resource counts against sched::kQueueTimeout.
   TimePoint get_queue_time() const;
   // Whether the call was admitted before a slow upload. Its refusal would be late, and would waste
@@ -139,6 +139,10 @@ class Server {
   [[nodiscard]] Result<> start();
   // Closes every connection and joins the threads. Outstanding calls may still be answered.
   void stop();
+
+  // Connections migrate to the first `count` loops, and back when it rises, each after its next
+  // call or notification. A server with pinned loops sets it by its CpuPartition. Thread-safe.
+  void set_active_loop_count(size_t count);
 
   uint16_t get_port() const;
   const std::shared_ptr<const auth::Authenticator>& get_authenticator() const;

@@ -66,6 +66,8 @@ void ServerConnection::charge_flow(TurnScheduler::Flow& flow, Duration cost) {
   if (&flow == &shard_->get_handshake_flow())
     shard_->get_scheduler().refund_cost(flow, cost - cost / kHandshakeWeight);
   if (is_catching_up_ || &flow != &shard_->get_handshake_flow()) credits_.record_cpu_time(cost);
+  if (&flow == &account_->flow && phase_ == Phase::kEstablished)
+    shard_->record_user_time(cost, get_receive_time() < account_->heavy_end_time);
   record_usage({.cost = cost});
 }
 
@@ -88,6 +90,7 @@ void ServerConnection::run_turn(const Turn& turn) {
   if (was_handshaking && phase_ == Phase::kEstablished) begin_catch_up(turn.start_time);
   if (result) schedule_turn();
   if (phase_ == Phase::kHandshaking) shard_->get_handshakes().promote_expedited_connection();
+  migrate_if_misplaced();
 }
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {
@@ -180,15 +183,13 @@ Result<> ServerConnection::handle_probe(TimePoint now) {
 }
 
 Peer::Notifier ServerConnection::make_notifier() {
-  return [weak_self = weak_from_this(), weak_shard = std::weak_ptr(shard_),
+  return [weak_self = weak_from_this(), mailbox = mailbox_,
           session = digests_.session](const pb::MethodDeclaration& method, const Message& message) {
-    const auto shard = weak_shard.lock();
-    if (!shard) return;
     Buffer frame =
         encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message)
             .value();
     // Posted even on the shard's thread, to stay behind what other threads have posted.
-    shard->post([&shard = *shard, weak_self, session, frame = std::move(frame)]() mutable {
+    mailbox->post([weak_self, session, frame = std::move(frame)](Shard& shard) mutable {
       const auto self = weak_self.lock();
       if (!self || self->has_ended_) shard.get_context().clients.await_session(session);
       if (!self) return;
@@ -223,7 +224,7 @@ void ServerConnection::apply_grant(const sched::Grant& grant) {
 }
 
 void ServerConnection::post_grant(const sched::Grant& grant) {
-  shard_->post([self = shared_from_this(), grant] {
+  mailbox_->post([self = shared_from_this(), grant](Shard&) {
     self->apply_grant(grant);
     self->schedule_flush();
   });
@@ -244,6 +245,7 @@ void ServerConnection::flush_output() {
   update_buffer_size();
   charge_flow(get_flow(), std::min(Clock::now() - start_time, 2 * sched::kTurnDuration));
   schedule_turn();
+  migrate_if_misplaced();
 }
 
 Result<> ServerConnection::send_output(TimePoint now, size_t max_payload_size) {

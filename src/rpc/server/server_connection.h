@@ -2,12 +2,14 @@
 
 #include "rpc/server/connection_calls.h"
 #include "rpc/server/connection_identity.h"
+#include "rpc/server/connection_mailbox.h"
 #include "sched/credit_exchange.h"
 
 namespace cellfs::rpc {
 
 // One accepted connection. It moves frames in the turns that its shard gives it, and within the
-// credit that the pool grants. Unless noted, methods are for its shard's thread.
+// credit that the pool grants. Unless noted, methods are for its shard's thread. It can migrate to
+// another shard while it has no unanswered call.
 class ServerConnection : public Peer,
                          public TurnScheduler::Client,
                          public sched::CreditExchange::Connection,
@@ -54,6 +56,7 @@ class ServerConnection : public Peer,
   ConnectionTrace* get_trace() const { return transport_ ? transport_->get_trace() : nullptr; }
 
   Shard& get_shard() const { return *shard_; }
+  ConnectionMailbox& get_mailbox() const { return *mailbox_; }  // Thread-safe.
   const std::shared_ptr<Account>& get_account() const { return account_; }
   ConnectionIdentity& get_identity() { return identity_; }
   ConnectionCalls& get_calls() { return calls_; }
@@ -98,9 +101,20 @@ class ServerConnection : public Peer,
   void check_progress();
   void check_handshake();
 
-  const std::shared_ptr<Shard> shard_;
+  // In connection_migration.cc.
+  size_t get_assigned_shard_index() const;
+  bool can_migrate() const;
+  // The calling thread must not use the connection afterwards.
+  void migrate_if_misplaced();
+  void leave_shard();
+  void join_shard(Shard& shard);
+
+  std::shared_ptr<Shard> shard_;
   std::shared_ptr<Account> account_;
-  Phase phase_ = Phase::kAccepted;
+  const std::shared_ptr<ConnectionMailbox> mailbox_;
+  const size_t first_shard_index_ = shard_->get_index();
+  // The HandshakeQueue of a former shard can still read it.
+  std::atomic<Phase> phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
   bool is_catching_up_ = false;  // See begin_catch_up.
   std::atomic<bool> has_ended_ = false;
@@ -117,7 +131,7 @@ class ServerConnection : public Peer,
   TimePoint base_round_trip_expiry_time_;
   ConnectionIdentity identity_;
   ConnectionCalls calls_{*this, credits_.get_ledger()};
-  Timer timer_;
+  std::optional<Timer> timer_;  // Empty during a migration.
 
   const uint64_t id_;
   TimePoint handshake_start_time_ = Clock::now();

@@ -20,8 +20,9 @@ thread_local const Shard* current_shard = nullptr;
 
 }  // namespace
 
-Shard::Shard(std::shared_ptr<ServerContext> context)
+Shard::Shard(std::shared_ptr<ServerContext> context, size_t index)
     : context_(std::move(context)),
+      index_(index),
       memory_budget_(
           std::max(context_->options.memory_budget_bytes / context_->options.thread_count,
                    kMinimumMemoryBudget)),
@@ -46,9 +47,10 @@ void Shard::stop() {
   loop_.stop();
 }
 
-void Shard::post(Callback callback) {
+bool Shard::post(Callback callback) {
   const std::scoped_lock lock(stop_mutex_);
   if (!is_stopped_) loop_.post(std::move(callback));
+  return !is_stopped_;
 }
 
 bool Shard::is_current_thread() const { return current_shard == this; }
@@ -77,6 +79,12 @@ void Shard::update_handshake_share(Duration light_wait) {
                                              : sched::kMaxHandshakeShare);
 }
 
+void Shard::record_user_time(Duration time, bool is_user_heavy) {
+  // The only writer needs no locked instruction.
+  std::atomic<int64_t>& total = is_user_heavy ? metrics_.heavy_time_ns : metrics_.light_time_ns;
+  total.store(total + time / 1ns, std::memory_order_relaxed);
+}
+
 void Shard::record_connection_refusal(pb::RefusalReason reason) {
   ++metrics_.refusal_counts[reason];
   for (const auto& sample : samples_) ++sample->get_handshake_usage().refusal_counts[reason];
@@ -103,8 +111,8 @@ bool Shard::evict_surplus_connection() {
   return true;
 }
 
-std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
-                                               const auth::Identity& identity) {
+std::shared_ptr<Account> Shard::adopt_connection(ServerConnection& connection,
+                                                 const auth::Identity& identity) {
   std::shared_ptr<Account>& account = accounts_[identity.user];
   if (!account) {
     account = std::make_shared<Account>();
@@ -112,13 +120,11 @@ std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
     account->name = identity.name;
     apply_cap(*account);
   }
-  account->connections.insert(
-      handshake_account_->connections.extract(connection.shared_from_this()));
+  account->connections.insert(connection.shared_from_this());
   return account;
 }
 
-void Shard::remove_connection(ServerConnection& connection, Account& account) {
-  --context_->connection_count;
+void Shard::release_connection(ServerConnection& connection, Account& account) {
   account.connections.erase(connection.shared_from_this());
   add_memory_usage(account, 0);
 }

@@ -20,7 +20,7 @@
 
 namespace cellfs::rpc {
 
-// Shared by all threads. Only the last four members change after Server::start.
+// Shared by all threads. Only the last five members change after Server::start.
 struct ServerContext {
   struct Method {
     pb::CallClass call_class;
@@ -32,8 +32,11 @@ struct ServerContext {
   ServerTlsContext tls;
   boost::unordered_flat_map<uint32_t, Method> methods;
   std::vector<std::function<void(const std::shared_ptr<Peer>&)>> disconnect_handlers;
+  std::vector<std::weak_ptr<Shard>> shards;
 
-  ClientTable clients;
+  // See Server::set_active_loop_count.
+  std::atomic<size_t> active_shard_count = 0;
+  alignas(64) ClientTable clients;
   CreditService credits;
   std::atomic<size_t> connection_count = 0;
   std::atomic<uint64_t> accepted_count = 0;
@@ -60,6 +63,10 @@ using RateCapsByUser = std::map<std::string, std::shared_ptr<RateCap>>;
 struct ShardMetrics {
   std::atomic<uint64_t> received_call_count = 0;
   std::atomic<uint64_t> handshake_count = 0;
+  std::atomic<uint64_t> migration_count = 0;
+  // The loop's time for each kind of user.
+  std::atomic<int64_t> light_time_ns = 0;
+  std::atomic<int64_t> heavy_time_ns = 0;
   std::array<std::atomic<uint64_t>, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
   std::array<std::atomic<uint64_t>, sched::kResourceLabels.size()> delay_counts{};
   DurationHistogram user_waits;  // From arrival to reply, of users' calls that were not parked.
@@ -73,23 +80,24 @@ struct ShardMetrics {
 // alive, so that calls can outlive the server. Unless noted, methods are for the shard's thread.
 class Shard : public std::enable_shared_from_this<Shard> {
  public:
-  explicit Shard(std::shared_ptr<ServerContext> context);
+  // `index` is its position in ServerContext::shards.
+  Shard(std::shared_ptr<ServerContext> context, size_t index);
 
   // Runs the loop until `stop`, then closes every connection.
   void run();
-  // These three are thread-safe. After `stop`, `post` drops its callback.
+  // These three are thread-safe. After `stop`, `post` drops its callback and returns false.
   void stop();
-  void post(Callback callback);
+  bool post(Callback callback);
   bool is_current_thread() const;
 
   // If `is_over_limit`, one connection of the user who has most is closed, or else this one.
   void add_connection(FileDescriptor socket, const ClientDigests& digests, bool is_over_limit);
   // For a connection that was refused before it was added.
   void record_connection_refusal(pb::RefusalReason reason);
-  // Moves an authenticated connection to its user's account, and returns that.
-  std::shared_ptr<Account> assign_account(ServerConnection& connection,
-                                          const auth::Identity& identity);
-  void remove_connection(ServerConnection& connection, Account& account);
+  // Adds an authenticated connection to its user's account, and returns that.
+  std::shared_ptr<Account> adopt_connection(ServerConnection& connection,
+                                            const auth::Identity& identity);
+  void release_connection(ServerConnection& connection, Account& account);
 
   void add_memory_usage(Account& account, int64_t change_bytes);
   // Withholds the user's credit while more calls could only be refused.
@@ -105,8 +113,10 @@ class Shard : public std::enable_shared_from_this<Shard> {
   // Samples that are being recorded.
   std::vector<std::shared_ptr<LoadSample>>& get_samples() { return samples_; }
 
+  size_t get_index() const { return index_; }
   EventLoop& get_loop() { return loop_; }
   TurnScheduler& get_scheduler() { return scheduler_; }
+  void record_user_time(Duration time, bool is_user_heavy);
   // Pays for opening and closing connections.
   sched::FairQueue::Flow& get_handshake_flow() { return handshake_account_->flow; }
   // `light_wait` is that of the light user's input whose turn begins.
@@ -124,6 +134,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   std::optional<sched::Resource> find_lacking_resource(const Account& account, TimePoint now) const;
 
   std::shared_ptr<ServerContext> context_;
+  size_t index_;
   EventLoop loop_;
   TurnScheduler scheduler_{loop_};
   sched::CpuGate gate_;

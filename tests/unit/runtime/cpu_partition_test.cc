@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/cpu_affinity.h"
+#include "runtime/event_loop.h"
 #include "support/testing.h"
 
 namespace cellfs {
@@ -28,25 +29,43 @@ std::set<int> list_cpus(LoopThread& thread) {
   return result.get();
 }
 
-TEST(CpuPartitionTest, OtherThreadsLeaveTheCpuOfALoopOnlyWhileItIsBusy) {
+TEST(CpuPartitionTest, OtherThreadsLeaveTheCpuOfALoopOnlyWhileLightAndHeavyUsersShareIt) {
   const std::set<int> all_cpus = list_current_cpus();
   if (all_cpus.size() < 2) GTEST_SKIP() << "needs two CPUs";
   const std::set<int> loop_cpus = {*all_cpus.begin()};
   const std::set<int> other_cpus(std::next(all_cpus.begin()), all_cpus.end());
-  EventLoop timer_loop;
-  CpuPartition partition(timer_loop, 1);
+  CpuPartition partition(1);
   LoopThread pinned_thread("pinned");
   LoopThread other_thread("other");
   pinned_thread.get_loop().post([&] { partition.pin_loop(0); });
   EXPECT_EQ(list_cpus(pinned_thread), loop_cpus);
 
-  for (const auto& [utilization, is_confined] :
-       {std::pair(0.65, false), {0.9, true}, {0.65, true}, {0.3, false}}) {
-    partition.update_confinement(utilization);
-    EXPECT_EQ(list_cpus(other_thread), is_confined ? other_cpus : all_cpus) << utilization;
+  const std::vector<std::tuple<std::string, CpuPartition::Demand, bool>> steps = {
+      {"light users alone", {0.5, 0, 0}, false},
+      {"a heavy user alone", {0, 0.9, 1}, false},
+      {"light users need all CPUs", {0.7, 0.3, 1}, false},
+      {"both kinds", {0.4, 0.5, 1}, true},
+      {"hysteresis", {0.7, 0.3, 1}, true},
+      {"everybody waits", {0.4, 0.5, 500}, false},
+      {"both kinds again", {0.4, 0.5, 1}, true},
+      {"the overload has ended", {0.4, 0.1, 0}, false}};
+  for (const auto& [description, demand, is_confined] : steps) {
+    partition.update_division(demand);
+    EXPECT_EQ(list_cpus(other_thread), is_confined ? other_cpus : all_cpus) << description;
     EXPECT_EQ(list_cpus(pinned_thread), loop_cpus);
     EXPECT_EQ(list_current_cpus(), all_cpus);
   }
+}
+
+TEST(CpuPartitionTest, DivisionDeactivatesTheLastQuarterOfTheLoops) {
+  const size_t cpu_count = get_cpu_count();
+  if (cpu_count < 4) GTEST_SKIP() << "needs four CPUs";
+  const CpuPartition::Demand overload{0.2 * cpu_count, 0.7 * cpu_count, 1};
+  CpuPartition partition(cpu_count);
+  EXPECT_EQ(partition.update_division({}), std::nullopt);
+  EXPECT_EQ(partition.update_division(overload), cpu_count - cpu_count / 4);
+  EXPECT_EQ(partition.update_division(overload), std::nullopt);
+  EXPECT_EQ(partition.update_division({}), cpu_count);
 }
 
 TEST(CpuPartitionTest, SmallMachineHasALoopForEachCpu) {
