@@ -60,7 +60,8 @@ void leave_busy_cpu(TimePoint now) {
   thread_local TimePoint next_attempt_time;
   const TimePoint start_time =
       busy_periods_by_cpu[static_cast<size_t>(sched_getcpu()) % CPU_SETSIZE].start_time;
-  if (start_time > now - kMinMigrationInterval || now < next_attempt_time || are_cpus_divided) return;
+  if (start_time > now - kMinMigrationInterval || now < next_attempt_time || are_cpus_divided)
+    return;
   next_attempt_time = now + kMinMigrationInterval;
 
   const cpu_set_t cpus = get_process_cpus();

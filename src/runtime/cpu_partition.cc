@@ -64,7 +64,8 @@ void CpuPartition::set_affinity_of_other_threads(size_t first_cpu_index) const {
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end;
        entry.increment(error)) {
     const auto thread_id = static_cast<pid_t>(std::stol(entry->path().filename()));
-    const bool is_loop = std::ranges::any_of(loop_thread_ids_, [&](pid_t id) { return id == thread_id; });
+    const bool is_loop =
+        std::ranges::any_of(loop_thread_ids_, [&](pid_t id) { return id == thread_id; });
     // The main thread's affinity defines the process's CPUs.
     if (!is_loop && thread_id != getpid()) confine_thread(thread_id, first_cpu_index);
   }

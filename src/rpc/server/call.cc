@@ -87,11 +87,10 @@ void Call::mark_parked() {
   if (state_->park_time) return;
   state_->park_time = Clock::now();
   ServerConnection& connection = get_connection(*state_);
-  run_on_shard(connection,
-               [&connection, peer = state_->peer, header = state_->header,
-                queue_time = state_->queue_time, memory_size = state_->memory_size] {
-                 connection.get_calls().park_call(header, queue_time, memory_size);
-               });
+  run_on_shard(connection, [&connection, peer = state_->peer, header = state_->header,
+                            queue_time = state_->queue_time, memory_size = state_->memory_size] {
+    connection.get_calls().park_call(header, queue_time, memory_size);
+  });
 }
 
 Result<> Call::restart_queue_timeout() {

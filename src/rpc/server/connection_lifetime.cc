@@ -54,8 +54,9 @@ void ServerConnection::request_handshake() {
 }
 
 void ServerConnection::post_expedite() {
-  mailbox_->post(
-      [self = shared_from_this()](Shard& shard) { shard.get_handshakes().expedite_connection(self); });
+  mailbox_->post([self = shared_from_this()](Shard& shard) {
+    shard.get_handshakes().expedite_connection(self);
+  });
 }
 
 bool ServerConnection::promote_key_exchange() {

@@ -183,8 +183,8 @@ Result<> ServerConnection::handle_probe(TimePoint now) {
 }
 
 Peer::Notifier ServerConnection::make_notifier() {
-  return [weak_self = weak_from_this(), mailbox = mailbox_,
-          session = digests_.session](const pb::MethodDeclaration& method, const Message& message) {
+  return [weak_self = weak_from_this(), mailbox = mailbox_, session = digests_.session](
+             const pb::MethodDeclaration& method, const Message& message) {
     Buffer frame =
         encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message)
             .value();
