@@ -281,3 +281,20 @@ def test_smbtorture(gateway, add_user):
     result = gateway.run_smbtorture(add_user(), *(f"smb2.{name}" for name in SMBTORTURE_TESTS))
     assert result.returncode == 0, result.stdout
     assert result.stdout.count("success:") >= len(SMBTORTURE_TESTS)
+
+
+def test_release_is_readable_and_refuses_saves(cell, gateway, add_user, draft):
+    ada = add_user()
+    volume = cell.create_volume()
+    cell.run("acl", "set", f"{volume}:/", ada, "write")
+    cell.run("file", "mkdir", f"{volume}:/bin")
+    cell.run("volume", "add-replica", volume, "file-0")
+    cell.run("mountpoint", "create", f"user.{ada}:/software", volume,
+             token_file=issue_token(cell, ada))
+    with gateway.open_session(ada, ada) as run_command:
+        for text in "first release", "second release":
+            cell.write_file(f"{volume}:/bin/program", text.encode())
+            cell.run("volume", "release", volume)
+            wait_until(lambda: text in run_command("get software/bin/program -"))
+            assert "program" in run_command("ls software/bin/*")
+        assert "NT_STATUS" in run_command(f"put {draft} software/bin/program")
