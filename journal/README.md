@@ -29,6 +29,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
   - Alternatives: [saturation-variants](alternatives/saturation-variants.patch)
 - [What a light call waits for in a busy server](loop-stalls.md)
   - Alternatives: [preemption-timer](alternatives/preemption-timer.patch), [loop-stall-variants](alternatives/loop-stall-variants.patch)
+- [Dividing the CPUs only while a heavy user competes with others](cpu-division.md)
+  - Alternatives: [cpu-division-variants](alternatives/cpu-division-variants.patch)
 - [Light commits beside heavy writers and standbys](commit-path.md)
   - Alternatives: [unspaced-syncs](alternatives/unspaced-syncs.patch)
 - [Storms of connections, and the full link of the main job](connection-storms.md)
@@ -51,6 +53,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [What a returning client costs](handshake-cost.md)
 - [The cost of a call after the correctness work](call-cost.md)
   - Alternatives: [openssl-records](alternatives/openssl-records.patch)
+- [Where a call's microseconds go](call-budget.md)
 
 ## Read-only copies and large cells
 
