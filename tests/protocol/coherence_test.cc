@@ -257,7 +257,7 @@ TEST_F(CoherenceTest, InvalidRequestsChangeNothing) {
       owner_.get_error<pb::SetAttributes>("inode: {} changes <size: {}>", file_, UINT64_MAX));
   EXPECT_TRUE(owner_.get_error<pb::SetAcl>("directory: {}", file_));
   EXPECT_TRUE(
-      owner_.get_error<pb::SetAcl>("directory: 1 changes <entries <principal: 5 rights: 256>>"));
+      owner_.get_error<pb::SetAcl>("directory: 1 changes <entries <principal: 5 rights: 512>>"));
   EXPECT_TRUE(
       owner_.get_error<pb::SetExtendedAttribute>("inode: 1 name: 'cellfs.links' value: 'x'"));
   EXPECT_TRUE(owner_.get_error<pb::ReadFile>("inode: {} length: {}", file_, UINT32_MAX));
