@@ -1,7 +1,10 @@
 #include "fileserver/controller/latency_probes.h"
 
+#include <unistd.h>
+
 #include <vector>
 
+#include "fileserver/partition_set.h"
 #include "proto/standby.pb.h"
 #include "store/disk_queue.h"
 
@@ -18,7 +21,10 @@ constexpr size_t kProbedPeerCount = 3;
 
 // Bypasses the store's queue, so it waits only for what is in the device.
 Result<Duration> time_durable_write(const Path& directory) {
-  TRY_ASSIGN(const File file, File::open(directory / kProbeFile, O_WRONLY | O_CREAT));
+  // The mount point of a disk that has just been replaced must stay empty.
+  const Path path = directory / kProbeFile;
+  const bool needs_creation = ::access(path.c_str(), F_OK) != 0 && holds_store(directory);
+  TRY_ASSIGN(const File file, File::open(path, O_WRONLY | (needs_creation ? O_CREAT : 0)));
   const TimePoint start_time = Clock::now();
   TRY(file.write_at(0, std::string(kProbeBytes, 'p')));
   TRY(file.sync_data());
