@@ -33,6 +33,8 @@ with the data on tmpfs. An import is bound by latency, because each volume has o
 | 3 ms | 2.8 | 5.6 | | | | 3.9 |
 | 3 ms, and stalls of 2 ms on average | 2.4 | 10.4, 8.9 | 5.7 | **4.6** | 4.7 | 4.8, 4.7 |
 
+On the disk, with those stalls, three alternating runs took 12.8, 9.7 and 8.5 s with 0.6.0, and take 3.8, 4.3 and 4.2 now. On a gigabit link, `heavy_writers` gave other users 7.2 / 20.5 ms before and 7.4 / 23.0 now (shared machine, one run each).
+
 Credit is there to keep bursts off the link. A batch of small commits is no burst, since they have just arrived at the pace of their users' credit. A large commit is one, because it was assembled from many grants.
 We rejected taking credit only beside light users, because a real import always has some. This reproduces a factor of two, not the four seen between machines. That run also had three loops
 and the other threads confined to one CPU, which 0.6.0 reverted.
@@ -54,6 +56,33 @@ and the other threads confined to one CPU, which 0.6.0 reverted.
 | Heavy commits space the syncs while there is no light one | Not measured alone. Without spacing, the log's thread of an overloaded `night_capacity` took 0.42 cores instead of 0.24 |
 
 A volume's pending commits all complete on the loop of the first, which keeps their order without a lock. The cost is that a light commit can wait for another loop.
+
+## Result
+
+"Before" is the same build with the first four changes and the rule for credit switched off. Rates are in thousands a second, and latencies in ms.
+
+| Quiet | Offered | Before: completed; p99 | With those five: completed; p99 |
+|---|--:|---|---|
+| One server | 80 | 44.9; collapsed | 79.9; 26 |
+| | 100 | 39.3; collapsed | 90.4; 1,376 |
+| With standbys | 50 | 25.9; collapsed | 50.1; 18 |
+| | 70 | | 18.9; collapsed |
+| `campus_night`, 14 s, traced: the heavy user; others' reads / mutations | | 111; 7.1 / 16.6 | 100; 6.3 / 16.0 |
+| `campus_night_standby`, the same, with a contended host | | 35.6; 17.9 / 42 | 53.4; 12.9 / 29 |
+
+The rows with standbys also had a larger window for light writes, which the later change to the windows replaced.
+
+| Shared machine, one run each | 0.6.0 | Now |
+|---|---|---|
+| `heavy_writers`: others' mutations' p99; large writes; small mutations | 59 ms; 40 MB/s; 9,900 a second | 28 ms; 82 MB/s; 13,100 a second |
+| Creates beside a light user for 25 s, up to 1.5 million files; that user's p99 for writes | 46,200 a second; 43 ms | 45,800 a second; 29 ms |
+
+## What stands in the way
+
+- **CPU time.** A mutation still costs about 74 µs on a saturated server, against a roofline of 50, and 97 on a primary. The profile is flat.
+- **An overload of thousands of equal writers with standbys can still collapse.** Delays of over 30 ms, also those for the shipping and applying threads' CPUs, shrink the standby's window to its minimum of about 200 small commits.
+  The loops then spend their time on 100,000 or more refusals a second, because each user's call limit falls by only one for each.
+- **The commit stage in `campus_night` is no shorter:** 4.1 ms of the slowest calls, against 3.2 and 0.7 for the return to the loop. It now includes that return, and the spacing of syncs adds up to 2.5 ms.
 
 ## Wrong guesses, and what was not built
 
