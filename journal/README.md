@@ -91,6 +91,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The exclusive lease](exclusive-lease.md)
 - [What cached reads cost with direct I/O](cached-direct-reads.md)
 - [Cold scans and cold starts of programs](cold-reads.md)
+  - Alternatives: [huge-heap-pages](alternatives/huge-heap-pages.patch)
 - [Which known issues are the kernel's](limits-of-linux.md)
 - [The time of a queued write](write-times.md)
 - [Inode numbers below 2^53](inode-numbers.md)
