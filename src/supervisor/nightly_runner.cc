@@ -172,7 +172,7 @@ void NightlyRunner::advance_offsite_copy() {
   const bool is_current = !report || report->end_time_s() == offsite_time_s;
   if (is_current) offsite_copy_->forget_failure();
   // During a nightly run, the repository may have only a part of the night.
-  offsite_copy_->advance_state(!is_current && !process_ && !next_report_.valid());
+  offsite_copy_->advance_state(!is_current && !process_);
 }
 
 void NightlyRunner::check_heartbeat() {
