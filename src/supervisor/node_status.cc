@@ -137,10 +137,9 @@ void add_supervisor_status(pb::ServerStatus& node, const pb::SupervisorStatus& s
     add_nightly_metrics(node, supervisor.nightly());
     add_nightly_problems(node, supervisor.nightly());
   }
-  if (supervisor.has_offsite_copy())
-    add_command_status(node, supervisor.offsite_copy(), "cellfs_offsite_copy", "off-site copy");
-  if (supervisor.has_user_sync())
-    add_command_status(node, supervisor.user_sync(), "cellfs_user_sync", "user sync");
+  // Without such a command, its metrics are 0.
+  add_command_status(node, supervisor.offsite_copy(), "cellfs_offsite_copy", "off-site copy");
+  add_command_status(node, supervisor.user_sync(), "cellfs_user_sync", "user sync");
   if (supervisor.is_token_refused()) {
     add_problem(node, "the cell refuses the node's token, so revocations do not reach it",
                 "run `cellfs server invite` and `cellfs server enrol` for it");
