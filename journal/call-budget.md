@@ -54,6 +54,20 @@ the first row completed 57,600 calls a second against 58,500. `alternatives/cpu-
 | Fewer grants | Credits are 0.9 µs, and the round trips for writes about 1 (inferred). They enforce the limit on busy replies ([light-calls](light-calls.md)). |
 | ThinLTO in the default build | The packages have it, with a profile, for 2 to 5%. Every relink of the server would pay for it. |
 
+## Where it stands
+
+On the Xeon, with reserved CPUs and a disk that other work shared. The programs have the [division of CPUs](cpu-division.md) and the cheaper commits. Latencies are the p99 in ms, as reads / mutations.
+
+| Run | Result |
+|---|---|
+| `peer_mix` at 140,000 for 6 s, alternating | 3.6 / 10.4; 3.6 / 6.6; 3.6 / 10.1. 0.6.0: 2.7 / 5.1; 2.9 / 10.2; 3.0 / 17.9 |
+| `peer_mix` at 165,000 | 5.1 / 9.0; 6.5 / 10.9; 7.0 / 11.1. The last two are invalid, with 503 and 295 failed operations |
+| NFS-Ganesha, one run each, minutes earlier | 85,500 with 96 connections, and 118,900 with 960. Beside it, `peer_mix` missed 20 ms even at 98,000, with 2.6 / 36 |
+| `night_capacity` at 85,000 | Invalid: 2,139 failed operations, with the first two seconds' p99 at 60 s. From second 3, mutations have 9 to 22 |
+
+So `peer_mix` reaches 1.2 times Ganesha in every run of its series, and not twice. We infer that the failures are clients that connect late, because handshakes and their catch-up get a tenth of a busy loop.
+That share is the next thing to change, with `mass_start` as its check.
+
 ## Eight cores
 
 On the quiet EPYC, an overloaded `night_capacity` completed 189,000 calls a second on 8 cores, at 37.8 µs each, and 89,000 to 91,000 on 4. That is 2.1 times, because backup and check cost the same.

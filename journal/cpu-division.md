@@ -8,7 +8,7 @@ work (0.4 to 0.5) has too little time left for its light calls, whatever the hea
 
 ## Decision
 
-Every 200 ms the server compares the loops' time for light and for heavy users. It divides the CPUs if heavy users take over 20% of the remaining loops, light users 1 to 65%, and at most 16 users wait.
+Every 200 ms the server compares the loops' time for light and for heavy users. It divides the CPUs if heavy users take over 20% of the remaining loops, light users 1 to 65%, and a loop has at most 8 heavy users.
 So a lone heavy user, a server that light users fill, and an overload by everybody all keep every loop. The last quarter of the loops then give up their connections.
 
 A connection migrates at the end of a turn, when it has no unanswered call, no buffer and no pending callback from another thread. Everything that other threads post to it passes its mailbox,
@@ -57,6 +57,7 @@ The whole schedule, for all ordinary users, with the real-time log thread. **Eac
   it served only 0.21 of a CPU, and `night_capacity` passed 20 ms at about 82,000 calls a second instead of 92,000 to 100,000 (one pair of runs on a busy Xeon).
 - **Balancing connections by their loops' mean wait,** with undivided CPUs, was meant to raise capacity. It completed 83,600 calls a second against 89,100 (interleaved, on that Xeon).
   It reacts in hundreds of milliseconds, and the kernel moves the log's thread in a few.
+- The runs above bounded the users who wait for credit, at 16, instead of the heavy ones. But a user stays heavy for a second, so after a short stall hundreds of equal users could have divided the CPUs without waiting. That was found by reading.
 - A machine that ran other work gave no usable p99, even on reserved CPUs and tmpfs. There, two interleaved runs ranked the division first and last but one.
 
 ## What is left

@@ -17,8 +17,8 @@ namespace {
 constexpr double kMinHeavyUtilization = 0.2;
 constexpr double kMinLightUtilization = 0.01;
 constexpr double kMaxLightUtilization = 0.65;
-// If more users wait, the overload is everybody's, and capacity ends it soonest.
-constexpr double kMaxWaitingUserCount = 16;
+// More are ordinary users with a backlog, which the capacity of all loops ends soonest.
+constexpr double kMaxHeavyUsersPerLoop = 8;
 // Widens all of these bounds while the CPUs are divided.
 constexpr double kHysteresisFactor = 1.2;
 
@@ -46,7 +46,7 @@ bool CpuPartition::should_divide(const Demand& demand) const {
          demand.heavy_cpu_count / dedicated_loop_count_ > kMinHeavyUtilization / factor &&
          light_utilization > kMinLightUtilization / factor &&
          light_utilization < kMaxLightUtilization * factor &&
-         demand.waiting_user_count < kMaxWaitingUserCount * factor;
+         demand.heavy_users_per_loop < kMaxHeavyUsersPerLoop * factor;
 }
 
 std::optional<size_t> CpuPartition::update_division(const Demand& demand) {

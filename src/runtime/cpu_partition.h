@@ -21,7 +21,7 @@ class CpuPartition {
   struct Demand {
     double light_cpu_count = 0;
     double heavy_cpu_count = 0;
-    double waiting_user_count = 0;  // For credit.
+    double heavy_users_per_loop = 0;
   };
 
   static constexpr Duration kUpdateInterval = 200ms;

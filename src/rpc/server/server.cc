@@ -81,17 +81,20 @@ struct Server::State {
     TimePoint time;
     double light_time_ns = 0;
     double heavy_time_ns = 0;
+    double heavy_user_count = 0;
   };
 
   void schedule_cpu_division(const CpuSample& previous) {
     division_timer.start_at(previous.time + CpuPartition::kUpdateInterval, [this, previous] {
       const CpuSample sample{Clock::now(), sum_metric(&ShardMetrics::light_time_ns),
-                             sum_metric(&ShardMetrics::heavy_time_ns)};
+                             sum_metric(&ShardMetrics::heavy_time_ns),
+                             sum_metric(&ShardMetrics::heavy_user_sample_count)};
       const double elapsed_ns = (sample.time - previous.time) / 1ns;
       const std::optional<size_t> loop_count = cpus->update_division(
           {.light_cpu_count = (sample.light_time_ns - previous.light_time_ns) / elapsed_ns,
            .heavy_cpu_count = (sample.heavy_time_ns - previous.heavy_time_ns) / elapsed_ns,
-           .waiting_user_count = context->credits.get_load(sample.time)});
+           .heavy_users_per_loop =
+               (sample.heavy_user_count - previous.heavy_user_count) / shards.size()});
       if (loop_count) context->active_shard_count = *loop_count;
       schedule_cpu_division(sample);
     });

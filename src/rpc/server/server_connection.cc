@@ -67,7 +67,7 @@ void ServerConnection::charge_flow(TurnScheduler::Flow& flow, Duration cost) {
     shard_->get_scheduler().refund_cost(flow, cost - cost / kHandshakeWeight);
   if (is_catching_up_ || &flow != &shard_->get_handshake_flow()) credits_.record_cpu_time(cost);
   if (&flow == &account_->flow && phase_ == Phase::kEstablished)
-    shard_->record_user_time(cost, get_receive_time() < account_->heavy_end_time);
+    shard_->record_user_time(*account_, cost, get_receive_time());
   record_usage({.cost = cost});
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/cpu_time.h"
 #include "rpc/server/server_connection.h"
+#include "runtime/cpu_partition.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -79,7 +80,12 @@ void Shard::update_handshake_share(Duration light_wait) {
                                              : sched::kMaxHandshakeShare);
 }
 
-void Shard::record_user_time(Duration time, bool is_user_heavy) {
+void Shard::record_user_time(Account& account, Duration time, TimePoint input_time) {
+  const bool is_user_heavy = input_time < account.heavy_end_time;
+  if (is_user_heavy && input_time >= account.next_heavy_sample_time) {
+    account.next_heavy_sample_time = input_time + CpuPartition::kUpdateInterval;
+    ++metrics_.heavy_user_sample_count;
+  }
   // The only writer needs no locked instruction.
   std::atomic<int64_t>& total = is_user_heavy ? metrics_.heavy_time_ns : metrics_.light_time_ns;
   total.store(total + time / 1ns, std::memory_order_relaxed);

@@ -50,6 +50,7 @@ struct Account {
   std::optional<sched::Resource> lacking_resource;  // While gate_flow is suspended.
   int64_t memory_bytes = 0;
   TimePoint heavy_end_time;  // See Call::is_user_heavy.
+  TimePoint next_heavy_sample_time;
   std::shared_ptr<RateCap> cap;
   TimePoint cap_end_time;  // Until then, the user is over the cap.
   PrincipalId user{};
@@ -67,6 +68,8 @@ struct ShardMetrics {
   // The loop's time for each kind of user.
   std::atomic<int64_t> light_time_ns = 0;
   std::atomic<int64_t> heavy_time_ns = 0;
+  // Counts each active heavy user once in each CpuPartition::kUpdateInterval.
+  std::atomic<int64_t> heavy_user_sample_count = 0;
   std::array<std::atomic<uint64_t>, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
   std::array<std::atomic<uint64_t>, sched::kResourceLabels.size()> delay_counts{};
   DurationHistogram user_waits;  // From arrival to reply, of users' calls that were not parked.
@@ -116,7 +119,8 @@ class Shard : public std::enable_shared_from_this<Shard> {
   size_t get_index() const { return index_; }
   EventLoop& get_loop() { return loop_; }
   TurnScheduler& get_scheduler() { return scheduler_; }
-  void record_user_time(Duration time, bool is_user_heavy);
+  // `time` was spent on input of `account` that arrived at `input_time`.
+  void record_user_time(Account& account, Duration time, TimePoint input_time);
   // Pays for opening and closing connections.
   sched::FairQueue::Flow& get_handshake_flow() { return handshake_account_->flow; }
   // `light_wait` is that of the light user's input whose turn begins.

@@ -46,7 +46,7 @@ TEST(CpuPartitionTest, OtherThreadsLeaveTheCpuOfALoopOnlyWhileLightAndHeavyUsers
       {"light users need all CPUs", {0.7, 0.3, 1}, false},
       {"both kinds", {0.4, 0.5, 1}, true},
       {"hysteresis", {0.7, 0.3, 1}, true},
-      {"everybody waits", {0.4, 0.5, 500}, false},
+      {"everybody is heavy", {0.4, 0.5, 500}, false},
       {"both kinds again", {0.4, 0.5, 1}, true},
       {"the overload has ended", {0.4, 0.1, 0}, false}};
   for (const auto& [description, demand, is_confined] : steps) {
