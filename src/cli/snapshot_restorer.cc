@@ -14,9 +14,9 @@ namespace {
 using client::InodeAddress;
 using client::Status;
 
-constexpr size_t kConcurrentDirectories = 8;
-constexpr size_t kConcurrentFiles = 32;  // In each of them.
-constexpr size_t kConcurrentChunks = 4;  // Of each large file.
+constexpr size_t kConcurrentDirectories = 32;
+constexpr size_t kConcurrentFiles = 16;  // In each of them.
+constexpr size_t kConcurrentChunks = 8;  // Of each large file.
 constexpr char kDifferenceReason[] = "exists with other contents";
 
 pb::CreateFile::Request make_request(const client::EntryAddress& entry,
@@ -35,6 +35,24 @@ bool is_large(const Status& file) { return file.attributes.size() > kMaxIoBytes;
 bool is_omission(const Error& error) {
   return error.code == ErrorCode::kAccessDenied || error.code == ErrorCode::kExists ||
          error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotPermitted;
+}
+
+// A restored directory admits only those who had access then and whom its parent admits now, and
+// those who administer that parent. Nothing if the inherited ACL does that.
+Task<Result<std::optional<pb::Acl>>> find_restricted_acl(FileContext& context, const Status& source,
+                                                         InodeAddress parent) {
+  CO_TRY_ASSIGN(const pb::Acl former, co_await read_acl(context, {get_address(source), "."}));
+  CO_TRY_ASSIGN(const pb::Acl parent_acl, co_await read_acl(context, {parent, ".."}));
+  const pb::Acl inherited = auth::inherit_acl(parent_acl);
+  auth::AclEntries administrators;
+  for (const auth::AclEntry& entry : auth::get_acl_entries(inherited)) {
+    if (!entry.is_negative && (entry.rights & auth::kAdministerRight) != 0)
+      administrators.push_back(entry);
+  }
+  const pb::Acl acl =
+      auth::merge_acl(auth::intersect_acls(inherited, former), auth::make_acl(administrators));
+  if (auth::is_acl_subset(inherited, acl, auth::kEveryRight)) co_return std::nullopt;
+  co_return acl;
 }
 
 // Returns the file's size if there is no further hole or data.
@@ -161,37 +179,28 @@ Task<Result<>> SnapshotRestorer::restore_item(Item item) {
 Task<Result<std::pair<InodeAddress, bool>>> SnapshotRestorer::create_directory(const Item& item) {
   if (item.target.name.empty()) co_return std::pair(item.target.directory, false);
   const client::View view = item.target.directory.view;
+  CO_TRY_ASSIGN(const auto acl,
+                co_await find_restricted_acl(context_, item.source, item.target.directory));
   auto request = make_request(item.target, item.source.attributes);
   request.set_mode(pb::CREATE_MODE_OPEN);
+  // If the restore is interrupted, the next one fills this directory as it finds it.
+  if (acl) request.mutable_attributes()->set_mode(S_IRWXU);
   CO_TRY_ASSIGN(const auto reply,
                 co_await context_.client.mutate<pb::CreateFile>(view, request, context_.options));
-  const Status directory{view, reply.child().attributes(), reply.child().rights(), {}};
-  if (directory.attributes.type() != pb::FILE_TYPE_DIRECTORY)
+  const InodeAddress directory{view, InodeId{reply.child().attributes().inode()}};
+  if (reply.child().attributes().type() != pb::FILE_TYPE_DIRECTORY)
     co_return make_error(ErrorCode::kExists, "exists, and is no directory of this volume");
-  if (!reply.is_existing()) {
-    ++outcome_.file_count;
-    CO_TRY(co_await restrict_acl(item.source, directory));
-    CO_TRY(co_await copy_extended_attributes(item.source, get_address(directory)));
+  if (reply.is_existing()) co_return std::pair(directory, false);
+  ++outcome_.file_count;
+  if (acl && (reply.child().rights() & auth::kAdministerRight) != 0) {
+    CO_TRY(co_await write_acl(context_, {directory, item.path}, *acl, /*replaces_all=*/true));
+    pb::SetAttributes::Request opening;
+    opening.set_inode(std::to_underlying(directory.inode));
+    opening.mutable_changes()->set_mode(item.source.attributes.mode());
+    CO_TRY(co_await send_mutation<pb::SetAttributes>(view, opening));
   }
-  co_return std::pair(get_address(directory), !reply.is_existing());
-}
-
-// The directory admits only those who had access then and whom its parent admits now, and those who
-// administer that parent.
-Task<Result<>> SnapshotRestorer::restrict_acl(const Status& source, const Status& directory) {
-  if ((directory.rights & auth::kAdministerRight) == 0) co_return {};
-  const Directory target{get_address(directory), "."};
-  CO_TRY_ASSIGN(const pb::Acl former, co_await read_acl(context_, {get_address(source), "."}));
-  CO_TRY_ASSIGN(const pb::Acl inherited, co_await read_acl(context_, target));
-  auth::AclEntries administrators;
-  std::ranges::copy_if(auth::get_acl_entries(inherited), std::back_inserter(administrators),
-                       [](const auth::AclEntry& entry) {
-                         return !entry.is_negative && (entry.rights & auth::kAdministerRight) != 0;
-                       });
-  const pb::Acl acl =
-      auth::merge_acl(auth::intersect_acls(inherited, former), auth::make_acl(administrators));
-  if (auth::get_acl_entries(acl) == auth::get_acl_entries(inherited)) co_return {};
-  co_return co_await write_acl(context_, target, acl, /*replaces_all=*/true);
+  CO_TRY(co_await copy_extended_attributes(item.source, directory));
+  co_return std::pair(directory, true);
 }
 
 Task<Result<>> SnapshotRestorer::restore_file(Item item) {

@@ -43,7 +43,6 @@ class SnapshotRestorer {
   Task<Result<>> restore_entries(Item item);
   // Returns the directory, and whether it is new.
   Task<Result<std::pair<client::InodeAddress, bool>>> create_directory(const Item& item);
-  Task<Result<>> restrict_acl(const client::Status& source, const client::Status& directory);
   Task<Result<>> restore_file(Item item);
   Task<Result<>> write_file(const Item& item, const std::optional<client::Status>& replaced);
   Task<Result<>> copy_data(const client::Status& source, client::InodeAddress target);
