@@ -4,6 +4,7 @@
 #include <set>
 
 #include "auth/acl_operations.h"
+#include "auth/shares.h"
 #include "location_client/identity_calls.h"
 #include "tree_copy/transfer.h"
 
@@ -13,7 +14,8 @@ namespace {
 struct Ancestor {
   Directory directory;
   auth::AclEntries acl;
-  InodeId child;  // On the path to the shared directory.
+  InodeId child;                         // On the path to the shared directory.
+  auth::AclEntries effective_acl = acl;  // With the shares that reach it.
 };
 
 using Ancestors = std::span<const Ancestor>;  // From the root down.
@@ -112,10 +114,10 @@ class ReopeningCheck {
   // False if unknown. A negative entry stops its users with the new right too, so none counts.
   Task<Result<bool>> can_pass(PrincipalId principal, Ancestors ancestors) {
     for (const Ancestor& ancestor : ancestors) {
-      bool passes = allows_passage(ancestor.acl, principal);
-      for (const auth::AclEntry& entry : ancestor.acl) {
+      bool passes = allows_passage(ancestor.effective_acl, principal);
+      for (const auth::AclEntry& entry : ancestor.effective_acl) {
         if (passes || std::to_underlying(principal) < 0) break;
-        if (!allows_passage(ancestor.acl, entry.principal)) continue;
+        if (!allows_passage(ancestor.effective_acl, entry.principal)) continue;
         CO_TRY_ASSIGN(const Users users, co_await get_users(entry.principal));
         passes = users && users->contains(principal);
       }
@@ -165,9 +167,14 @@ Task<Result<std::vector<Ancestor>>> list_ancestors(FileContext& context, Directo
       ancestors.insert(ancestors.begin(), {directory, auth::get_acl_entries(acl), child});
     }
     child = status.get_inode();
-    if (child == kRootInode) co_return ancestors;
+    if (child == kRootInode) break;
     directory = {{view, InodeId{status.attributes.parent()}}, directory.path / ".."};
   }
+  for (size_t index = 1; index < ancestors.size(); ++index) {
+    auth::apply_shares(ancestors[index].effective_acl,
+                       auth::list_passed_entries(ancestors[index - 1].effective_acl));
+  }
+  co_return ancestors;
 }
 
 }  // namespace

@@ -65,6 +65,9 @@ def test_share_opens_one_tree_and_lists_what_stays_closed(cell, users, start_mou
     assert not can_read(cleo, f"{PAPER}/plot")
     assert b"right 'a'" in ben.run("share", PAPER, "cleo", "read", status=1).stderr
 
+    # ben already passes through `images`, so this opens his private directory to nobody new.
+    (paper / "images/own").mkdir(mode=0o700)
+    ada.run("share", home / "work/paper/images/new", "system:authuser", "read")
     ada.run("share", PAPER, "ben", "read")
     with pytest.raises(PermissionError):
         (paper / "images/new/text").write_text("late")
