@@ -45,3 +45,28 @@ drops the hourly labels that its primary no longer has before it receives anythi
   Exchanging the two files and looking afterwards needs no new field, but shows the old contents for a moment, and loses a write that arrives then.
 - A snapshot shows a file's old mode, so restoring one that was made private and then deleted would reopen it. `SelectPrivateInodes` asks the access history.
 - `file versions` compares bytes only if the sizes are equal and the versions differ. For a directory it asks which inodes changed between two snapshots, and walks up from them.
+  The first version also walked up from removed files that the server had not yet collected, and so listed a directory twice in 3 of 20 runs.
+
+## Measurements
+
+`campus_night` on loopback, on a quiet machine with 32 cores, alternating one build with and without snapshots. The interval was 15 s and the count 1, so the server with the
+5,000 homes took 20,000 snapshots and expired 15,000 in each run, which is about 240 times the real rate. The option is `bench/testbed_table.py --server-setting`.
+
+| | Others' p99 in ms, reads / mutations | Worst second | Maintenance, MB/s |
+|---|---|---|---|
+| Without | 7.7 / 14.7, 4.3 / 13.4, 4.2 / 13.1 | 16 / 32, 17 / 33, 12 / 29 | 38, 42, 41 |
+| With | 4.1 / 12.0, 5.2 / 15.5, 4.1 / 12.4 | 26 / 46, 20 / 34, 19 / 35 | 39, 39, 41 |
+
+The medians do not differ. The slower run in each row had a busy host. The worst second is somewhat higher at that rate. Each volume kept two snapshots there, not 25.
+
+The rest are single runs on a busy machine, with 50,000 files in 2,000 directories.
+
+| | Time |
+|---|--:|
+| A move without snapshots; with 25, each of 20 changed files | 0.5 s; 1.0 to 1.3 s |
+| `file versions` of a file; of a directory, with those 25 snapshots | 0.07 s; 0.3 s |
+| `file restore` of the whole tree, with 8 directories at a time; with 32 | 20 s; 10 s, under another load. `file put` takes 2 to 3 s |
+
+So each snapshot adds a round of about 25 ms to a move. Rebuilding a standby sends the same rounds, which was not measured.
+
+The fault tests of standbys, moves, repairs and imports were also run once with an interval of 1 s as the default. The only failures were comparisons of snapshot lists.

@@ -46,6 +46,11 @@ Task<Result<bool>> is_any_within(FileContext& context, const Status& top,
     CO_TRY_ASSIGN(const auto reply, co_await context.client.read<pb::GetManyAttributes>(
                                         top.view, request, context.options));
     for (const pb::FileStatus& status : reply.statuses()) {
+      // A removed file keeps its parent until the server has collected it.
+      if (status.attributes().type() == pb::FILE_TYPE_REGULAR &&
+          status.attributes().link_count() == 0) {
+        continue;
+      }
       const uint64_t parent = status.attributes().parent();
       if (parent != 0 && visited.insert(parent).second) inodes.push_back(parent);
     }
