@@ -231,14 +231,15 @@ void ChangeSet::write_change(const VersionKey& key, const Change& change) {
 void ChangeSet::account_for_blobs(Publication& publication) {
   BlobSet old_blobs;
   BlobSet new_blobs;
-  const auto add_owned_blobs = [](BlobSet& blobs, const pb::Node* node) {
-    if (node == nullptr || node->extents().empty()) return;
-    const BlobSet owned_blobs = get_owned_blobs(node);
-    blobs.insert(blobs.end(), owned_blobs.begin(), owned_blobs.end());
-  };
+  // A blob has one owner, so those that stay with their node need no sorting here. A call with many
+  // extents changes hundreds of pages, which keep nearly all of theirs.
   for (const auto& [key, change] : changes_) {
-    if (!change.is_first_in_epoch) add_owned_blobs(old_blobs, change.before.get());
-    add_owned_blobs(new_blobs, change.after.get());
+    const BlobSet before = get_owned_blobs(change.is_first_in_epoch ? nullptr : change.before.get());
+    const BlobSet after = get_owned_blobs(change.after.get());
+    std::set_difference(before.begin(), before.end(), after.begin(), after.end(),
+                        std::back_inserter(old_blobs));
+    std::set_difference(after.begin(), after.end(), before.begin(), before.end(),
+                        std::back_inserter(new_blobs));
   }
   std::sort(old_blobs.begin(), old_blobs.end());
   std::sort(new_blobs.begin(), new_blobs.end());
