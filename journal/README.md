@@ -36,6 +36,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Storms of connections, and the full link of the main job](connection-storms.md)
   - Alternatives: [light-flow-order](alternatives/light-flow-order.patch), [link-parameters](alternatives/link-parameters.patch)
 - [Slow links, long links and slow copies](slow-links.md)
+- [A lone transfer](lone-transfers.md)
 
 ## Server speed
 
@@ -89,6 +90,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 
 - [Direct I/O in read-write volumes](direct-io.md)
 - [The exclusive lease](exclusive-lease.md)
+- [Locks that a mount grants itself](delegated-locks.md)
+- [Scattered writes, and the calls of everyday programs](write-extents.md)
 - [What cached reads cost with direct I/O](cached-direct-reads.md)
 - [Cold scans and cold starts of programs](cold-reads.md)
   - Alternatives: [huge-heap-pages](alternatives/huge-heap-pages.patch)
