@@ -4,7 +4,8 @@
 //   absent -> acquiring -> held -> purging -> flushing -> releasing -> absent
 //
 // The phases concern pages. The *delegation* of the file's locks is granted with a lock, in the
-// phase absent or held, and ends with the next release. Without pages, that needs no purge or flush.
+// phase absent or held, and ends with the next release. Without pages, that needs no purge or
+// flush.
 #pragma once
 
 #include <boost/icl/interval_set.hpp>

@@ -234,7 +234,8 @@ void ChangeSet::account_for_blobs(Publication& publication) {
   // A blob has one owner, so those that stay with their node need no sorting here. A call with many
   // extents changes hundreds of pages, which keep nearly all of theirs.
   for (const auto& [key, change] : changes_) {
-    const BlobSet before = get_owned_blobs(change.is_first_in_epoch ? nullptr : change.before.get());
+    const BlobSet before =
+        get_owned_blobs(change.is_first_in_epoch ? nullptr : change.before.get());
     const BlobSet after = get_owned_blobs(change.after.get());
     std::set_difference(before.begin(), before.end(), after.begin(), after.end(),
                         std::back_inserter(old_blobs));

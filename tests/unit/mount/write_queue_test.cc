@@ -16,7 +16,8 @@ void apply_extent(std::string& file, size_t offset, const std::string& data) {
 
 void apply_write(std::string& file, const pb::WriteFile::Request& write) {
   apply_extent(file, write.is_append() ? file.size() : write.offset(), write.data());
-  for (const auto& extent : write.more_extents()) apply_extent(file, extent.offset(), extent.data());
+  for (const auto& extent : write.more_extents())
+    apply_extent(file, extent.offset(), extent.data());
 }
 
 TEST(WriteQueue, FillsCallsWithScatteredWrites) {
@@ -53,7 +54,8 @@ TEST(WriteQueue, ReturnsEachExtentOfFailedWritesInOrder) {
   WriteRequests requests = queue.take_unsent_writes();
   requests.merge(queue.split_call(sequence));
   std::vector<std::pair<uint64_t, std::string>> extents;
-  for (const auto& [key, request] : requests) extents.emplace_back(request.offset(), request.data());
+  for (const auto& [key, request] : requests)
+    extents.emplace_back(request.offset(), request.data());
   EXPECT_EQ(extents, decltype(extents)({{20, "a"}, {10, "b"}, {20, "c"}, {0, "de"}}));
 }
 
