@@ -27,8 +27,8 @@ class RecoveryHold {
   void begin_catch_up(VolumeId volume);
   void end_catch_up(VolumeId volume);
 
-  // Holds `barrier` until every lease on `volume` and its catch-up have ended. Returns whether there
-  // is either. `barrier` may be null.
+  // Holds `barrier` until every lease on `volume` and its catch-up have ended. Returns whether
+  // there is either. `barrier` may be null.
   bool hold_for_volume(VolumeId volume, const std::shared_ptr<Barrier>& barrier, TimePoint now);
   // Holds `barrier` until the last lease would have expired without any check-in.
   bool hold_until_expiry(const std::shared_ptr<Barrier>& barrier, TimePoint now);
