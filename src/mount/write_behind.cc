@@ -114,11 +114,6 @@ Task<> save_changes(MountState& mount, std::string summary, std::string lines,
 
 }  // namespace
 
-bool writes_behind(MountState& mount, const Node& file) {
-  client::WriteBehind* write_behind = mount.client->get_write_behind();
-  return write_behind != nullptr && write_behind->may_write_locally(file.view, file.inode);
-}
-
 Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOptions options) {
   client::WriteBehind* write_behind = mount.client->get_write_behind();
   if (write_behind == nullptr) co_return {};

@@ -8,9 +8,7 @@ namespace cellfs::mount {
 struct MountState;
 struct Node;
 
-// These four do nothing without the option.
-// Whether a write to `file` should enter the volume's backlog before it returns.
-bool writes_behind(MountState& mount, const Node& file);
+// These three do nothing without the option.
 // For fsync and unlock: waits until all changes so far in the volume of `node` are acknowledged.
 Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOptions options);
 // Fails if changes of the open `file` were lost.

@@ -82,20 +82,27 @@ CallOptions Backlog::make_call_options(Cancellation& cancellation) const {
           .login_wait = LoginWait::kAfterExpiryOrLogout};
 }
 
-// Later direct mutations are not awaited, because a stream of them would starve this one.
-Task<Result<>> Backlog::await_local_turn(bool may_acquire, const CallOptions& options) {
-  if (may_acquire && !is_shut_down_ && lease_.may_acquire(Clock::now())) {
+// Until the grant is acknowledged, mutations are direct.
+Task<Result<>> Backlog::await_grant(const CallOptions& options) {
+  state_.poll_token_file(Clock::now());
+  if (!is_shut_down_ && lease_.may_acquire(Clock::now())) {
     lease_.request_acquisition();
     advance();
   }
+  while (lease_.is_acquiring() && confirmation_ == nullptr)
+    CO_TRY(co_await await_progress(options));
+  co_return {};
+}
+
+// Later direct mutations are not awaited, because a stream of them would starve this one.
+Task<Result<>> Backlog::await_local_turn(const CallOptions& options) {
   const uint64_t last_direct_mutation = direct_mutation_count_;
   while (true) {
-    const bool is_held = lease_.accepts_changes(Clock::now());
+    if (!lease_.accepts_changes(Clock::now())) co_return make_direct_error();
     const bool has_earlier_mutation =
         !direct_mutations_.empty() && *direct_mutations_.begin() <= last_direct_mutation;
-    const bool awaits_grant = lease_.is_acquiring() && confirmation_ == nullptr;
-    if (!awaits_grant && !(is_held && (has_earlier_mutation || log_.is_full())))
-      co_return is_held&& direct_mutations_.empty() ? Result<>() : make_direct_error();
+    if (!has_earlier_mutation && !log_.is_full())
+      co_return direct_mutations_.empty() ? Result<>() : make_direct_error();
     log_.request_flush();
     Task<Result<>> progress = await_progress(options);
     advance();
@@ -128,8 +135,13 @@ bool Backlog::update_allowance() {
   allowance_.available_files =
       subtract(available_files_.value_or(UINT64_MAX), log_.get_creation_count());
   allowance_.time_ns = std::max(allowance_.time_ns + 1, server_clock_.get_time_ns(Clock::now()));
-  return allowance_.time_ns < token_expiry_ns_ - kTokenExpiryLeadTime.count() &&
-         view_ == volume_->view && state_.user == allowance_.user && state_.check_login();
+  return view_ == volume_->view && has_usable_token();
+}
+
+bool Backlog::has_usable_token() {
+  return server_clock_.get_time_ns(Clock::now()) <
+             token_expiry_ns_ - kTokenExpiryLeadTime.count() &&
+         state_.user == allowance_.user && state_.check_login();
 }
 
 void Backlog::add_change(LocalExecution& execution) {
@@ -152,10 +164,10 @@ Task<Result<typename Method::Reply>> Backlog::execute_locally(View view,
                                                               const Method::Request& request,
                                                               CallOptions options) {
   const uint64_t known_loss_count = known_loss_count_;
+  CO_TRY(co_await await_grant(options));
   LocalExecution::Miss miss;
   for (int miss_count = 0; miss_count < kMaxMissCount; ++miss_count) {
-    state_.poll_token_file(Clock::now());
-    CO_TRY(co_await await_local_turn(/*may_acquire=*/miss_count == 0, options));
+    CO_TRY(co_await await_local_turn(options));
     CO_TRY(check_losses(known_loss_count));
     const InodeId inode = get_fenced_inode(request);
     if (view != view_ || !update_allowance() || !has_current_locks(request.header(), inode) ||
@@ -208,15 +220,17 @@ Result<> Backlog::check_losses(uint64_t known_loss_count) {
   return std::unexpected(last_loss_);
 }
 
-bool Backlog::may_write_locally(InodeId file) const {
+// Between two leases the result stays true, so that no later change overtakes the write.
+Task<Result<bool>> Backlog::prepare_write(InodeId file, CallOptions options) {
   const LocalStatus* local = overlay_.find_status(file);
   const CachedInode* cached = volume_->cache.peek_inode(file);
   if (local != nullptr ? local->attributes.link_count() == 0
                        : cached != nullptr && cached->attributes.link_count() == 0) {
-    return false;
+    co_return false;
   }
-  return !lease_.is_backing_off(Clock::now()) &&
-         !std::ranges::binary_search(grant_.locked_inodes(), std::to_underlying(file));
+  CO_TRY(co_await await_grant(options));
+  co_return !lease_.is_backing_off(Clock::now()) && has_usable_token() &&
+      !std::ranges::binary_search(grant_.locked_inodes(), std::to_underlying(file));
 }
 
 Task<Result<>> Backlog::drain_changes(CallOptions options) {

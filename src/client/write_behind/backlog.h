@@ -30,8 +30,8 @@ class Backlog {
   // else the next one. `known_loss_count` is get_known_loss_count from the mutation's start.
   uint64_t get_known_loss_count() const { return known_loss_count_; }
   Result<> check_losses(uint64_t known_loss_count);
-  // Whether a write to `file` would probably be local.
-  bool may_write_locally(InodeId file) const;
+  // Acquires the lease if necessary. Returns whether a write to `file` would probably be local.
+  Task<Result<bool>> prepare_write(InodeId file, CallOptions options);
 
   // Waits until the changes so far are acknowledged. Fails if they are lost.
   Task<Result<>> drain_changes(CallOptions options);
@@ -62,7 +62,9 @@ class Backlog {
   void schedule_advance(TimePoint time);
   void notify_waiters() { std::exchange(progress_, {}).set_result({}); }
   Task<Result<>> await_progress(const CallOptions& options);
-  Task<Result<>> await_local_turn(bool may_acquire, const CallOptions& options);
+  Task<Result<>> await_grant(const CallOptions& options);
+  Task<Result<>> await_local_turn(const CallOptions& options);
+  bool has_usable_token();
   bool has_current_locks(const pb::MutationHeader& header, InodeId inode) const;
   bool update_allowance();
   void add_change(LocalExecution& execution);

@@ -228,9 +228,9 @@ INSTANTIATE_MUTATION(SetExtendedAttribute);
 INSTANTIATE_MUTATION(SetLock);
 INSTANTIATE_MUTATION(WriteFile);
 
-bool WriteBehind::may_write_locally(const View& view, InodeId file) {
-  VolumeState* volume = find_volume(state_, view);
-  return volume != nullptr && get_backlog(*volume).may_write_locally(file);
+Task<Result<bool>> WriteBehind::prepare_write(View view, InodeId file, CallOptions options) {
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(state_, view, options));
+  co_return co_await get_backlog(*volume).prepare_write(file, options);
 }
 
 Task<Result<>> WriteBehind::flush_changes(View view, InodeId file, CallOptions options) {

@@ -35,8 +35,9 @@ class WriteBehind {
   bool has_local_changes(const View& view, InodeId inode) const;
   std::optional<Status> find_status(const View& view, InodeId inode) const;
 
-  // If so, a write returns at once, and a caller that waits for it keeps the order of all changes.
-  bool may_write_locally(const View& view, InodeId file);
+  // Returns whether a write to `file` would return at once. A caller that then waits for the write
+  // keeps the order of all changes.
+  Task<Result<bool>> prepare_write(View view, InodeId file, CallOptions options);
   // For fsync and unlock: waits until the volume's changes so far are acknowledged. Fails if
   // changes of the open `file` were lost, or others since the last such failure.
   Task<Result<>> flush_changes(View view, InodeId file, CallOptions options);
