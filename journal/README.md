@@ -92,6 +92,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The exclusive lease](exclusive-lease.md)
 - [Locks that a mount grants itself](delegated-locks.md)
 - [Scattered writes, and the calls of everyday programs](write-extents.md)
+- [Write-behind](write-behind.md)
 - [What cached reads cost with direct I/O](cached-direct-reads.md)
 - [Cold scans and cold starts of programs](cold-reads.md)
   - Alternatives: [huge-heap-pages](alternatives/huge-heap-pages.patch)
