@@ -55,7 +55,7 @@ Task<Result<>> handle_copy_file_range(Request& request, uint64_t source_id, uint
                                       uint64_t handle_id, uint64_t offset, size_t length);
 Task<Result<>> handle_flush(Request& request, fuse_file_info info);
 Task<Result<>> handle_fsync(Request& request, uint64_t handle_id);
-Task<Result<>> handle_fsyncdir(Request& request);
+Task<Result<>> handle_fsyncdir(Request& request, uint64_t handle_id);
 Task<Result<>> handle_release(Request& request, uint64_t handle_id);
 Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uint64_t length);
 Task<Result<>> handle_lseek(Request& request, off_t offset, int whence);

@@ -112,12 +112,41 @@ Task<> save_changes(MountState& mount, std::string summary, std::string lines,
   }
 }
 
+uint64_t count_losses(const MountState& mount) {
+  const client::WriteBehind* write_behind = mount.client->get_write_behind();
+  return write_behind == nullptr ? 0 : write_behind->count_losses();
+}
+
+Result<> take_losses(const MountState& mount, uint64_t& known_loss_count) {
+  const uint64_t loss_count = count_losses(mount);
+  if (std::exchange(known_loss_count, loss_count) == loss_count) return {};
+  return make_error(ErrorCode::kIo, "earlier changes were not stored; see failed-writes");
+}
+
 }  // namespace
+
+KnownLosses sample_backlog_losses(const MountState& mount) {
+  return {.sync_count = mount.reported_loss_count, .unlock_count = count_losses(mount)};
+}
 
 Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOptions options) {
   client::WriteBehind* write_behind = mount.client->get_write_behind();
   if (write_behind == nullptr) co_return {};
-  co_return co_await write_behind->flush_changes(node.view, node.inode, options);
+  CO_TRY(co_await write_behind->flush_changes(options));
+  co_return check_backlog_losses(mount, node);
+}
+
+Task<Result<>> sync_backlog(MountState& mount, const Node& node, KnownLosses& known_losses,
+                            client::CallOptions options) {
+  if (!mount.options.writes_behind) co_return {};
+  const Result<> result = co_await flush_backlog(mount, node, options);
+  const Result<> losses = take_losses(mount, known_losses.sync_count);
+  if (!losses) mount.reported_loss_count = known_losses.sync_count;
+  co_return losses ? result : losses;
+}
+
+Result<> check_unlock_losses(const MountState& mount, KnownLosses& known_losses) {
+  return take_losses(mount, known_losses.unlock_count);
 }
 
 Result<> check_backlog_losses(MountState& mount, const Node& file) {

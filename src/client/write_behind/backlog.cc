@@ -243,12 +243,6 @@ Task<Result<>> Backlog::drain_changes(CallOptions options) {
   co_return {};
 }
 
-Task<Result<>> Backlog::flush_changes(CallOptions options) {
-  const Result<> result = co_await drain_changes(options);
-  if (!std::exchange(is_loss_reported_, true)) co_return std::unexpected(last_loss_);
-  co_return result;
-}
-
 Result<> Backlog::check_open_file(InodeId file) {
   const auto lost = lost_files_.find(file);
   if (lost == lost_files_.end()) return {};
@@ -388,7 +382,10 @@ Task<> Backlog::send_batch(ChangeLog::Batch batch) {
   const auto reply = co_await client_.mutate_in_place<pb::ApplyChanges>(
       view_, batch.request, make_call_options(cancellation));
   batch_cancellations_.erase(batch.first_index);
+  std::optional<ChangeLog::Batch> rest;
   if (reply) {
+    if (const int count = static_cast<int>(reply->unapplied_change_count()); count > 0)
+      rest = log_.split_batch(batch, batch.request.changes_size() - count);
     if (view_ == volume_->view) CachedState(state_, *volume_).store_contents(log_, batch, *reply);
     apply_lease_status(reply->lease(), send_time);
   } else {
@@ -403,6 +400,7 @@ Task<> Backlog::send_batch(ChangeLog::Batch batch) {
   retire_changes();
   if (std::optional<ChangeLog::Loss> loss = log_.take_loss())
     state_.spawn_background(report_loss(*std::move(loss)));
+  if (rest) state_.spawn_background(send_batch(*std::move(rest)));
   advance();
   notify_waiters();
 }
@@ -444,7 +442,6 @@ Task<> Backlog::invalidate_observer(InodeId inode) {
 Task<> Backlog::report_loss(ChangeLog::Loss loss) {
   ++pending_task_count_;
   ++loss_count_;
-  is_loss_reported_ = false;
   last_loss_ = make_error(ErrorCode::kIo, "{} changes in volume {} were not stored: {}",
                           loss.changes.size(), volume_->location->name, loss.error.message)
                    .error();

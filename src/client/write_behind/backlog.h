@@ -35,8 +35,7 @@ class Backlog {
 
   // Waits until the changes so far are acknowledged. Fails if they are lost.
   Task<Result<>> drain_changes(CallOptions options);
-  // The same, but each loss fails at least one such call, also a later one.
-  Task<Result<>> flush_changes(CallOptions options);
+  uint64_t get_loss_count() const { return loss_count_; }
   // Fails if changes of `file` were lost, until it is closed.
   Result<> check_open_file(InodeId file);
 
@@ -112,7 +111,6 @@ class Backlog {
   uint64_t loss_count_ = 0;
   uint64_t known_loss_count_ = 0;  // Of those that a mutation has reported.
   Error last_loss_;
-  bool is_loss_reported_ = true;  // By flush_changes.
   std::map<InodeId, std::weak_ptr<OpenInode>> lost_files_;
 };
 

@@ -16,7 +16,9 @@ struct EntryChange {
 };
 
 struct Change {
-  size_t count_data_bytes() const { return message.write().data().size(); }
+  size_t count_data_bytes() const {
+    return message.write().data().size() + message.create().target().size();
+  }
 
   pb::LoggedChange message;
   boost::container::small_vector<InodeId, 4> inodes;  // All that it changes. Distinct.

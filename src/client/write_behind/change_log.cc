@@ -9,7 +9,9 @@ namespace {
 
 // The log grows while its changes become durable within this time, and otherwise shrinks.
 constexpr Duration kTargetDelay = 1s;
-constexpr size_t kMinBacklogBytes = kMiB;
+constexpr size_t kMinBacklogBytes = 128 * kKiB;
+// For each lease, because a laptop may have changed its network.
+constexpr size_t kInitialBacklogBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ void ChangeLog::start_lease(uint64_t lease_token) {
   CHECK(is_empty());
   lease_token_ = lease_token;
   lease_index_ = first_index_;
+  max_byte_count_ = kInitialBacklogBytes;
 }
 
 bool ChangeLog::absorb_write(const Change& change) {
@@ -94,6 +97,20 @@ void ChangeLog::finish_batch(uint64_t first_index, Result<> result, TimePoint no
       now < batch.change_time + kTargetDelay
           ? std::min(max_byte_count_ + byte_count, kMaxBacklogBytes)
           : std::max(max_byte_count_ - std::min(max_byte_count_, byte_count), kMinBacklogBytes);
+}
+
+ChangeLog::Batch ChangeLog::split_batch(Batch& batch, int applied_count) {
+  Batch rest{.first_index = batch.first_index + applied_count};
+  rest.request.set_lease_token(lease_token_);
+  rest.request.set_first_index(rest.first_index - lease_index_);
+  auto& changes = *batch.request.mutable_changes();
+  for (int index = applied_count; index < changes.size(); ++index)
+    *rest.request.add_changes() = std::move(changes[index]);
+  changes.DeleteSubrange(applied_count, changes.size() - applied_count);
+  SentBatch& sent_batch = sent_batches_.at(batch.first_index);
+  sent_batches_[rest.first_index] = sent_batch;
+  sent_batch.end_index = rest.first_index;
+  return rest;
 }
 
 const Change* ChangeLog::find_stored_change() const {

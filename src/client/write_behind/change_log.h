@@ -40,6 +40,9 @@ class ChangeLog {
   TimePoint get_wake_time() const;
   // After a failure, no further batch is taken, and the later ones cannot succeed.
   void finish_batch(uint64_t first_index, Result<> result, TimePoint now);
+  // Precedes finish_batch if the server has applied only the first `applied_count` changes. Leaves
+  // those in `batch`, and returns the others, which count as sent.
+  Batch split_batch(Batch& batch, int applied_count);
   // The first change, if its batch has succeeded.
   const Change* find_stored_change() const;
   void pop_change();
@@ -81,7 +84,7 @@ class ChangeLog {
   uint64_t quota_byte_count_ = 0;
   uint64_t creation_count_ = 0;
   // Follows the link's rate, because a recall waits for all of the log.
-  size_t max_byte_count_ = 8 * kMiB;
+  size_t max_byte_count_ = 0;
 };
 
 }  // namespace cellfs::client

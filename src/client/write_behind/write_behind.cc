@@ -233,12 +233,24 @@ Task<Result<bool>> WriteBehind::prepare_write(View view, InodeId file, CallOptio
   co_return co_await get_backlog(*volume).prepare_write(file, options);
 }
 
-Task<Result<>> WriteBehind::flush_changes(View view, InodeId file, CallOptions options) {
-  Backlog* backlog = find_backlog(view);
-  if (backlog == nullptr) co_return {};
+Task<Result<>> WriteBehind::flush_changes(CallOptions options) {
   state_.set_default_deadline(options);
-  CO_TRY(co_await backlog->flush_changes(options));
-  co_return backlog->check_open_file(file);
+  Result<> result;
+  const auto drain_backlog = [&](Backlog& backlog) -> Task<> {
+    if (Result<> drained = co_await backlog.drain_changes(options); !drained) result = drained;
+  };
+  std::vector<Task<>> drains;
+  for (const auto& [volume, backlog] : backlogs_) {
+    if (backlog->get_size() > 0) drains.push_back(drain_backlog(*backlog));
+  }
+  co_await wait_for_all(std::move(drains));
+  co_return result;
+}
+
+uint64_t WriteBehind::count_losses() const {
+  uint64_t loss_count = 0;
+  for (const auto& [volume, backlog] : backlogs_) loss_count += backlog->get_loss_count();
+  return loss_count;
 }
 
 Result<> WriteBehind::check_open_file(const View& view, InodeId file) {

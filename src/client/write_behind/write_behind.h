@@ -38,9 +38,10 @@ class WriteBehind {
   // Returns whether a write to `file` would return at once. A caller that then waits for the write
   // keeps the order of all changes.
   Task<Result<bool>> prepare_write(View view, InodeId file, CallOptions options);
-  // For fsync and unlock: waits until the volume's changes so far are acknowledged. Fails if
-  // changes of the open `file` were lost, or others since the last such failure.
-  Task<Result<>> flush_changes(View view, InodeId file, CallOptions options);
+  // For fsync and unlock: waits until the changes so far, in all volumes, are acknowledged.
+  Task<Result<>> flush_changes(CallOptions options);
+  // Of the backlogs that were refused, in all volumes.
+  uint64_t count_losses() const;
   // Fails if changes of `file` were lost, until it is closed.
   Result<> check_open_file(const View& view, InodeId file);
   // Falls with each stored change, and is 0 without a backlog.

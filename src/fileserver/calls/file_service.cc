@@ -7,6 +7,7 @@
 #include "base/periodic_thread.h"
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/lock_record.h"
+#include "fileserver/calls/volume_lease_calls.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -54,8 +55,10 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
         }
       }));
   state.timer_threads.push_back(
-      start_periodic_thread("orphans", kHoldCheckInterval,
-                            [&state](const std::stop_token&) { state.orphans.collect_orphans(); }));
+      start_periodic_thread("orphans", kHoldCheckInterval, [&state](const std::stop_token&) {
+        state.orphans.collect_orphans();
+        record_expired_volume_leases(state);
+      }));
 }
 
 FileService::~FileService() = default;

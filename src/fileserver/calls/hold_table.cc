@@ -21,7 +21,7 @@ void HoldTable::release_locks(ObjectKey file, const SessionKey& session) {
 bool HoldTable::renew_locks(ObjectKey file, const SessionKey& session, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   LockHold& hold = lock_holds_[{file, session}];
-  if (hold.is_revoked) return false;
+  if (hold.is_revoked || now >= hold.renewal_end) return false;
   hold.expiry = std::max(hold.expiry, now + kHoldDuration);
   hold.is_renewed = true;
   return true;
@@ -62,6 +62,36 @@ std::vector<InodeId> HoldTable::list_foreign_holds(VolumeId volume,
     if (entry->first.second != session) files.push_back(entry->first.first.inode);
   }
   return files;
+}
+
+void HoldTable::record_volume_recall(VolumeId volume, const SessionKey& holder, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  volume_recall_times_[volume] = now;
+  const auto hold = lock_holds_.find({{volume, InodeId{}}, holder});
+  if (hold == lock_holds_.end()) return;
+  hold->second.renewal_end = std::min(hold->second.renewal_end, now + kMaxRecalledRenewalDuration);
+}
+
+TimePoint HoldTable::find_volume_recall_time(VolumeId volume) const {
+  const std::scoped_lock lock(mutex_);
+  const auto time = volume_recall_times_.find(volume);
+  return time == volume_recall_times_.end() ? TimePoint::min() : time->second;
+}
+
+std::vector<std::pair<ObjectKey, SessionKey>> HoldTable::list_lapsed_volume_holds(
+    TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::pair<ObjectKey, SessionKey>> holds;
+  for (auto entry = lock_holds_.begin(); entry != lock_holds_.end();) {
+    const ObjectKey file = entry->first.first;
+    if (file.inode != InodeId{}) {
+      entry = lock_holds_.lower_bound({{VolumeId{std::to_underlying(file.volume) + 1}, {}}, {}});
+      continue;
+    }
+    if (entry->second.expiry <= now) holds.push_back(entry->first);
+    ++entry;
+  }
+  return holds;
 }
 
 void HoldTable::hold_release(VolumeId volume, uint64_t release, TimePoint now) {
@@ -118,6 +148,8 @@ void HoldTable::remove_expired_holds(TimePoint now) {
   now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);
   std::erase_if(release_expiries_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(volume_recall_times_,
+                [&](const auto& entry) { return entry.second + kHoldDuration <= now; });
   std::erase_if(restarts_,
                 [&](const auto& entry) { return entry.second.time + kHoldDuration <= now; });
   std::erase_if(lock_holds_, [&](const auto& entry) {

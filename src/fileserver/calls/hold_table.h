@@ -23,6 +23,9 @@ class HoldTable {
   // A client that is unreachable for at most this long keeps its locks and open files. The server's
   // own `pauses` do not count.
   static constexpr Duration kHoldDuration = 20s;
+  // A lease on a volume also delays reads and changes of rights. So its holder can renew it only
+  // for this long after the first recall.
+  static constexpr Duration kMaxRecalledRenewalDuration = 40s;
 
   explicit HoldTable(const PauseHistory& pauses = PauseHistory::get_empty()) : pauses_(pauses) {}
 
@@ -39,6 +42,12 @@ class HoldTable {
 
   // The files of `volume` on which sessions other than `session` have had a hold lately.
   std::vector<InodeId> list_foreign_holds(VolumeId volume, const SessionKey& session) const;
+  // A call waits for the lease on `volume`, whose `holder` is alive.
+  void record_volume_recall(VolumeId volume, const SessionKey& holder, TimePoint now);
+  // The last one, unless it is older than a hold.
+  TimePoint find_volume_recall_time(VolumeId volume) const;
+  // The holds on inode 0, in any volume, whose time has passed.
+  std::vector<std::pair<ObjectKey, SessionKey>> list_lapsed_volume_holds(TimePoint now) const;
 
   void hold_release(VolumeId volume, uint64_t release, TimePoint now);
   std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
@@ -57,6 +66,7 @@ class HoldTable {
     TimePoint expiry;
     bool is_renewed = false;
     bool is_revoked = false;
+    TimePoint renewal_end = TimePoint::max();
   };
 
   struct HoldRestart {
@@ -72,6 +82,7 @@ class HoldTable {
   mutable std::mutex mutex_;
   std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
+  std::map<VolumeId, TimePoint> volume_recall_times_;
   std::map<VolumeId, HoldRestart> restarts_;  // Within the last hold.
 };
 

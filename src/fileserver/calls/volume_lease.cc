@@ -5,7 +5,8 @@ namespace cellfs::fileserver {
 LeaseCheck check_volume_lease(pb::LockRecord& record, const SessionKey& caller,
                               uint64_t incarnation, const LivenessCheck& is_alive) {
   return check_lease(record, caller, FileAccess::kLock, [&](const SessionKey& holder) {
-    return record.holders(0).volume_lease().incarnation() == incarnation && is_alive(holder);
+    const pb::VolumeLeaseTerms& terms = record.holders(0).volume_lease();
+    return terms.incarnation() == incarnation && !terms.is_expired() && is_alive(holder);
   });
 }
 

@@ -25,6 +25,9 @@ constexpr uint64_t kMaxVersionStep = 2 * kMaxBatchDataBytes;
 // A mount confirms the end of its callbacks only when its kernel's entries have expired, which is
 // this long after its last lookup. Changes of what it had cached would wait for that.
 constexpr Duration kMinIdleDuration = 1s;
+// A small change can rewrite a chunk or a large inode. A commit must fit in one call to a standby,
+// and the partition's other commits wait for it.
+constexpr uint64_t kMaxCommitBytes = 2 * kMiB;
 constexpr Duration kMaxClockSkew = 1min;
 // No file has this inode, so its waiters are only the batches that wait for their predecessors.
 constexpr InodeId kBatchOrderInode = kRootInode;
@@ -78,10 +81,12 @@ void fill_lease_status(MutationContext& context, const pb::VolumeLeaseTerms& ter
   }
 }
 
+// The calls that have recalled a lease run before the next grant, also that to the same holder.
 Result<> require_idle_clients(MutationContext& context) {
-  const TimePoint idle_time =
-      context.callbacks.find_last_use(context.make_key(kWholeVolume).volume, context.session) +
-      kMinIdleDuration;
+  const VolumeId volume = context.make_key(kWholeVolume).volume;
+  const TimePoint idle_time = std::max(context.callbacks.find_last_use(volume, context.session),
+                                       context.holds.find_volume_recall_time(volume)) +
+                              kMinIdleDuration;
   const TimePoint now = Clock::now();
   if (now >= idle_time) return {};
   return std::unexpected(
@@ -112,26 +117,20 @@ Result<std::set<InodeId>> list_foreign_locks(MutationContext& context) {
                     kMaxLockedInodeCount);
 }
 
-size_t count_data_bytes(const pb::ApplyChanges::Request& request) {
-  size_t byte_count = 0;
-  for (const pb::LoggedChange& change : request.changes()) {
-    byte_count += change.create().data().size() + change.write().data().size();
-    for (const auto& extent : change.write().more_extents()) byte_count += extent.data().size();
-  }
+size_t count_data_bytes(const pb::LoggedChange& change) {
+  size_t byte_count = change.create().data().size() + change.write().data().size();
+  for (const auto& extent : change.write().more_extents()) byte_count += extent.data().size();
   return byte_count;
 }
 
 // No program could be told of a refusal. Since the holder's check, removed files of up to the
 // quota's size may have turned out to be open, or the quota may have been lowered.
-void add_quota_credit(MutationContext& context, pb::VolumeLeaseTerms& terms, uint64_t change_count,
-                      uint64_t byte_count) {
+void add_quota_credit(MutationContext& context, const pb::VolumeLeaseTerms& terms) {
   const pb::VolumeSettings& settings = context.transaction.get_metadata().settings();
   context.transaction.add_quota_credit(
       {std::min(settings.quota_bytes(), kMaxCredit) + kMaxBacklogBytes,
        std::min(get_file_quota(settings), kMaxCredit) + kMaxBacklogChangeCount});
   if (has_same_settings(context, terms)) return;
-  terms.set_late_change_count(terms.late_change_count() + change_count);
-  terms.set_late_byte_count(terms.late_byte_count() + byte_count);
   // The holder learns of the change from the reply, and until then can fill its backlog.
   if (terms.late_change_count() <= 2 * kMaxBacklogChangeCount &&
       terms.late_byte_count() <= 2 * kMaxBacklogBytes) {
@@ -160,6 +159,21 @@ Result<> validate_change(MutationContext& context, const pb::LoggedChange& chang
                     kMaxLoggedTruncationBytes);
 }
 
+// The volume's transactions are serial, so this ends no hold of a later grant.
+Result<> record_expiry(volume::Transaction& transaction, HoldTable& holds, const ResolvedView& view,
+                       ObjectKey key, const SessionKey& holder) {
+  TRY(view.check_writable());
+  if (holds.is_lock_holder_alive(key, holder, Clock::now(), view.find_service_start())) return {};
+  TRY_ASSIGN(pb::LockRecord record,
+             parse_lock_record(transaction.get_record(volume::RecordTable::kLocks, kRecordId)));
+  if (get_lock_token(record, holder) != 0) {
+    record.mutable_holders(0)->mutable_volume_lease()->set_is_expired(true);
+    TRY(transaction.set_record(volume::RecordTable::kLocks, kRecordId, record.SerializeAsString()));
+  }
+  holds.release_locks(key, holder);
+  return {};
+}
+
 // Executes the changes of one ApplyChanges, and merges their effects.
 class BatchExecutor {
  public:
@@ -182,6 +196,10 @@ class BatchExecutor {
       default:
         return make_error(ErrorCode::kInvalidArgument, "a logged change has no known request");
     }
+  }
+
+  uint64_t estimate_commit_bytes() const {
+    return context_.transaction.get_change_set().get_batch().get_stored_bytes() + inode_byte_count_;
   }
 
   // Other sessions have callbacks only if they have read after the lease expired.
@@ -213,7 +231,10 @@ class BatchExecutor {
       pb::Attributes& previous = entry->second;
       previous.set_inode(status->attributes().inode());
       previous.set_version(status->attributes().version());  // For an inode that is deleted later.
-      if (is_new) previous.set_data_version(status->previous_data_version());
+      if (!is_new) continue;
+      previous.set_data_version(status->previous_data_version());
+      TRY_ASSIGN(const auto inode, context_.transaction.get_inode(InodeId{previous.inode()}));
+      inode_byte_count_ += inode->ByteSizeLong();
     }
     for (const pb::Invalidation& change : effects.changes) {
       changed_inodes_.insert(InodeId{change.inode()});
@@ -226,6 +247,7 @@ class BatchExecutor {
 
   MutationContext& context_;
   std::set<InodeId> changed_inodes_;
+  uint64_t inode_byte_count_ = 0;
   std::map<uint64_t, pb::Attributes> previous_attributes_;  // As far as report_status needs them.
 };
 
@@ -246,6 +268,7 @@ Result<> recall_volume_lease(ReadContext& context) {
                                                         context.view.find_service_start());
       });
   if (!check.live_holder) return {};
+  context.state.holds.record_volume_recall(key.volume, *check.live_holder, Clock::now());
   pb::RecallLease::Request recall;
   recall.set_volume_id(std::to_underlying(key.volume));
   if (const auto holder = context.state.sessions.find_session(*check.live_holder))
@@ -265,8 +288,23 @@ Result<> await_volume_lease(MutationContext& context) {
                                                   Clock::now(), context.service_start);
       });
   if (!check.live_holder) return store_lease(context, record);
+  context.holds.record_volume_recall(context.make_key(kVolumeLeaseInode).volume, *check.live_holder,
+                                     Clock::now());
   context.effects.lease_conflict = {kVolumeLeaseInode, *check.live_holder};
   return make_recall_error();
+}
+
+void record_expired_volume_leases(ServiceState& state) {
+  for (const auto& [key, holder] : state.holds.list_lapsed_volume_holds(Clock::now())) {
+    pb::VolumeView name;
+    name.set_volume_id(std::to_underlying(key.volume));
+    const Result<ResolvedView> view = state.volumes.resolve_view(name);
+    if (!view) continue;
+    // The next call repeats it after a failure.
+    std::ignore = view->copy->volume->mutate_and_wait([&](volume::Transaction& transaction) {
+      return record_expiry(transaction, state.holds, *view, key, holder);
+    });
+  }
 }
 
 Result<> execute_call(MutationContext& context, const pb::AcquireVolumeLease::Request&,
@@ -312,7 +350,8 @@ Result<> execute_call(MutationContext& context, const pb::AcquireVolumeLease::Re
 
 Result<> execute_call(MutationContext& context, const pb::ApplyChanges::Request& request,
                       pb::ApplyChanges::Reply& reply) {
-  const size_t byte_count = count_data_bytes(request);
+  size_t byte_count = 0;
+  for (const pb::LoggedChange& change : request.changes()) byte_count += count_data_bytes(change);
   if (request.changes_size() > kMaxBatchChangeCount || byte_count > kMaxBatchDataBytes) {
     return make_error(ErrorCode::kTooLarge,
                       "the batch has {} changes and {} bytes of data; the limits are {} and {}",
@@ -326,7 +365,8 @@ Result<> execute_call(MutationContext& context, const pb::ApplyChanges::Request&
     context.effects.lease_conflict = {kBatchOrderInode, context.session_key};
     return make_parked_error("an earlier batch has not arrived yet");
   }
-  add_quota_credit(context, *terms, request.changes_size(), byte_count);
+  add_quota_credit(context, *terms);
+  const bool is_late = !has_same_settings(context, *terms);
 
   const uint64_t max_version = context.transaction.get_usage().version + kMaxVersionStep;
   const int64_t max_time_ns = get_wall_time_ns() + kMaxClockSkew.count();
@@ -334,6 +374,10 @@ Result<> execute_call(MutationContext& context, const pb::ApplyChanges::Request&
   BatchExecutor executor(context);
   context.is_in_batch = true;
   for (const pb::LoggedChange& change : request.changes()) {
+    if (executor.estimate_commit_bytes() >= kMaxCommitBytes) {
+      reply.set_unapplied_change_count(reply.unapplied_change_count() + 1);
+      continue;
+    }
     if (change.version() <= stamp.version || change.version() > max_version) {
       return make_error(ErrorCode::kInvalidArgument, "version {} is outside the range ({}, {}]",
                         change.version(), stamp.version, max_version);
@@ -345,7 +389,11 @@ Result<> execute_call(MutationContext& context, const pb::ApplyChanges::Request&
     if (change.has_create()) TRY(use_reserved_inode(*terms, change.new_inode()));
     context.reserved_inode = InodeId{change.new_inode()};
     TRY(executor.execute_change(change));
+    if (!is_late) continue;
+    terms->set_late_change_count(terms->late_change_count() + 1);
+    terms->set_late_byte_count(terms->late_byte_count() + count_data_bytes(change));
   }
+  terms->set_applied_change_count(terms->applied_change_count() - reply.unapplied_change_count());
   TRY(executor.report_changes(reply));
   fill_lease_status(context, *terms, *reply.mutable_lease());
   context.effects.returned_lease = kBatchOrderInode;

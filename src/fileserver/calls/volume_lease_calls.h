@@ -16,6 +16,8 @@ inline bool has_volume_lease(const ResolvedView& view) {
 Result<> recall_volume_lease(ReadContext& context);
 // Fails likewise, which parks the mutation. It ends a lease that has expired.
 Result<> await_volume_lease(MutationContext& context);
+// Stores the expiry of leases, which a restart or a move would otherwise undo. It blocks.
+void record_expired_volume_leases(ServiceState& state);
 
 Result<> execute_call(MutationContext&, const pb::AcquireVolumeLease::Request&,
                       pb::AcquireVolumeLease::Reply&);

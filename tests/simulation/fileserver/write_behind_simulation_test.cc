@@ -349,14 +349,24 @@ class Simulation {
       if (action == VolumeLease::Action::kRelease) release_lease(client);
     }
     while (const std::optional<ChangeLog::Batch> batch = client.log.take_batch(now_)) {
-      call_server(client, [this, &client, batch = *batch]() -> std::function<void()> {
-        const std::optional<Result<>> result = apply_batch(client, batch);
-        if (!result) return {};
-        return [this, &client, index = batch.first_index, result = *result] {
-          finish_batch(client, index, result);
-        };
-      });
+      send_batch(client, *batch);
     }
+  }
+
+  void send_batch(SimulatedClient& client, const ChangeLog::Batch& batch) {
+    call_server(client, [this, &client, batch]() -> std::function<void()> {
+      const int size = batch.request.changes_size();
+      const int applied_count = draw(4) == 0 ? 1 + static_cast<int>(draw(size)) : size;
+      ChangeLog::Batch prefix = batch;
+      prefix.request.mutable_changes()->DeleteSubrange(applied_count, size - applied_count);
+      const std::optional<Result<>> result = apply_batch(client, prefix);
+      if (!result) return {};
+      return [=, this, &client, batch = batch, result = *result]() mutable {
+        if (result && applied_count < size)
+          send_batch(client, client.log.split_batch(batch, applied_count));
+        finish_batch(client, batch.first_index, result);
+      };
+    });
   }
 
   uint64_t choose_inode(const ModelVolume& volume, pb::FileType type) {
