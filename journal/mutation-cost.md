@@ -72,6 +72,17 @@ A volume's pending commits all complete on the loop of the first, which keeps th
 
 The rows with standbys also had a larger window for light writes, which the later change to the windows replaced.
 
+**Both targets are missed.** The final code ran later, together with audit records, hourly snapshots and the migration of connections, and completed less. We did not separate those causes.
+The volumes' workers, idle before, then used 0.2 cores. `*` marks a contended host.
+
+| Quiet, final code | Completed, 1000/s; p99, ms |
+|---|---|
+| One server, 80, 90 and 100 offered | 76.1; 705, then 82.2; 1,212, and 88.7; 2,589 |
+| With standbys, 55 and 70 offered * | 54.8; 234, and 15.8; collapsed |
+| `campus_night`, the heavy user and others' reads / mutations: with real-time priority *; without | 70.7; 7.9 / 16.6, and 95.7; 4.2 / 11.5. The commit stage had 5.3 and 5.5 ms, so this shows no gain from that priority |
+| `campus_night_standby` | 26.2; 13.4 / 30 |
+| Creates beside a light user for 25 s, up to 1.7 million files | 57.3; that user's writes 9.9 |
+
 | Shared machine, one run each | 0.6.0 | Now |
 |---|---|---|
 | `heavy_writers`: others' mutations' p99; large writes; small mutations | 59 ms; 40 MB/s; 9,900 a second | 28 ms; 82 MB/s; 13,100 a second |
