@@ -92,6 +92,7 @@ TEST_F(VolumeLeaseTest, ACallerWithoutAccessNeitherWaitsNorUsesIt) {
 }
 
 TEST_F(VolumeLeaseTest, ItIsRefusedWhileAnotherMountUsesTheVolume) {
+  const uint64_t file = owner_.create_file(kRoot, "file");
   owner_elsewhere_.is_mount = true;
   const auto request_lease = [&] {
     return owner_.get_error<pb::AcquireVolumeLease>(
@@ -101,7 +102,7 @@ TEST_F(VolumeLeaseTest, ItIsRefusedWhileAnotherMountUsesTheVolume) {
   wait_until([&] {
     const uint64_t last_token = owner_.sequence;
     owner_.call<pb::ReleaseVolumeLease>("lease_token: {}", last_token);
-    owner_elsewhere_.call<pb::GetAttributes>("inode: 1");
+    owner_elsewhere_.call<pb::GetAttributes>("inode: {}", file);
     return request_lease() == ErrorCode::kLocked;
   });
   wait_until([&] { return !request_lease(); });

@@ -90,8 +90,8 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
                                  Duration time_since_change) {
   if (!grant.allows_callbacks) return false;
   const std::shared_ptr<Session>& session = grant.session;
-  if (key.inode != kWholeVolume && key.inode != kCurrentRelease)
-    session->record_use(key.volume, now);
+  // A mount that has only asked for the root has nothing below it to lose.
+  if (key.inode > kRootInode && key.inode != kCurrentRelease) session->record_use(key.volume, now);
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];

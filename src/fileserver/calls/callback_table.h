@@ -78,8 +78,8 @@ class CallbackTable {
   // Holds `barrier` in the same way, and breaks nothing. Returns whether it is held.
   bool await_invalidations(ObjectKey key, const std::shared_ptr<Barrier>& barrier, TimePoint now);
 
-  // When another session last asked for a callback in `volume`, unless it has gone on to another
-  // volume. It guides only a policy.
+  // When another session last asked for a callback below the root of `volume`, unless it has gone
+  // on to another volume. It guides only a policy.
   TimePoint find_last_use(VolumeId volume, const Session* ignored_session);
 
   // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.

@@ -97,7 +97,7 @@ class Session {
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
   // Returns false after recall_callbacks.
   bool add_volume_callback(VolumeId volume, TimePoint now);
-  // The last request for a callback on an inode. Concurrent calls may mix up the two values.
+  // The last request for a callback below a root. Concurrent calls may mix up the two values.
   void record_use(VolumeId volume, TimePoint now) {
     used_volume_.store(volume, std::memory_order_relaxed);
     use_time_.store(now, std::memory_order_relaxed);
