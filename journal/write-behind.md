@@ -56,13 +56,56 @@ after the process has left.
 - **A write can always wait for the log.** Without a valid token it then waited for the next login, where it had been buffered. An existing test showed that, when the mount's tests ran with the option.
 - **The simulation passed at its first run,** as that of the file lease had. All of the above are outside its state machines.
 
+## What the independent test found
+
+Its record of 214,000 changes under 48 random faults had no violation. It found these by reading, and by forcing them.
+
+| Finding | Change |
+|---|---|
+| [A loss was reported only to the first caller](bugs/lost-backlog-is-reported-once.md) | Each handle counts what it has reported |
+| [256 small truncations made a commit of over 8 MiB](bugs/large-batch-drops-standby.md), which put the standby out of sync | The server applies a prefix of a batch |
+| `fsync` waited only for its own volume, but a program can keep a marker in one and its data in another | It waits for all. A dead server delays it only while that has a backlog |
+| Reads did not store an expiry, so each restart or move made them wait 20 s for a dead holder again | A sweep stores it |
+| The first limit of 8 MiB needs a minute at 1 Mbit/s, and another user's command timed out | It starts at 512 KiB for each lease |
+| A holder that renews and never returns the lease blocked even its volume's owner | Renewals end 40 s after a recall. 20 s would have been kinder to readers, but would lose the backlog of a throttled holder |
+| A move or a failover to a 0.6 server loses the backlog, which is saved | An upgrade step. No server knows the version of a future target |
+
 ## Evidence
 
 `write_behind_simulation_test.cc` runs three clients' real lease, log, overlay and local execution against the server's rules and hold table, with a model of the volume. It delays, drops and reorders
 calls, cuts clients off and restarts the server. It detects each of five planted defects.
 
-With `CELLFS_MOUNT_OPTIONS=--write-behind`, the existing tests of POSIX behavior, programs, locks, mappings, SQLite, quotas and outages pass, except one that counts calls.
+With `CELLFS_MOUNT_OPTIONS=--write-behind`, the existing tests of POSIX behavior, programs, locks, mappings, SQLite, quotas and outages pass, except one that counts calls. pjdfstest was not run.
 
 ## Speed
 
-SPEED
+Seconds, three runs each, with the study's comparison of users' tasks. The inputs at 20 ms are a tenth of those at 1 ms. cellfs had 14 CPUs to itself, and a disk that other work
+shared. The peers ran on loaded CPUs, alternating with earlier builds, and the table has the best peer's best of six runs (three for MooseFS).
+
+| Task | 1 ms | Best peer | 20 ms | Best peer |
+|---|---|---|---|---|
+| `tar x` | 0.45, 0.48, 3.05 | 4.33 | 0.33, 0.32, 0.33 | 4.73 |
+| `rsync -a` | 0.82, 0.78, 1.54 | 10.9 | 0.17, 0.18, 0.19 | 11.6 |
+| `rm -rf` | 0.11, 0.10, 0.13 | 3.36 (MooseFS) | 0.03, 0.03, 0.06 | 6.39 (MooseFS) |
+| `git clone`, alone | 1.43, 1.56, 2.76 | 6.78 | 0.45, 0.43, 0.42 | 8.09 |
+| `git clone`, directly after a second mount has read the volume | 1.71, 1.68, 2.61 | | 1.33, 1.61, 1.37 | |
+| micromamba, alone | 0.96, 1.52, 1.50 | 14.3 | 0.76, 0.86, 0.80 | 7.43 |
+| micromamba, directly after `git` has run on a second mount | 2.27, 2.55, 4.73 | | 2.62, 2.61, 2.50 | |
+
+The aim was 3 times the best peer at 1 ms, and 10 times at 20 ms. The medians meet it, except at 20 ms for micromamba (9.3 times), and for both tasks after another mount's use (5.9 and 2.8 times).
+The third run at 1 ms was slower in every task, and we did not find out why.
+
+- **After another mount's use,** changes are direct for 1 s, or for as long as that mount watches a former working directory. See above.
+- **micromamba** takes three locks. Each lock and each unlock drains the backlog and then makes its own call, which is twelve round trips. Logging locks in the batch would save about nine.
+- **The backlog's first limit** of 512 KiB probably costs `tar` several round trips at 20 ms: it took 0.08 to 0.12 s with 8 MiB.
+
+Other trees, 1,716 of Boost's headers at 1 ms and 145 of Python's files at 20 ms, alternated with CephFS on loaded CPUs. That build still had the limit of 8 MiB, and made `tar` wait 1 s
+for a second mount that had only asked for the root. Ratios of the medians:
+
+| | `tar x` | `rsync -a` | `rm -rf` | `git clone`, after a second mount's use |
+|---|--:|--:|--:|--:|
+| 1 ms | 3.1 | 6.9 | 29 | 3.5 |
+| 20 ms | 3.8 | 53 | over 200 | 5.4 |
+
+Four mounts of one user extracted and removed trees while another user changed times. That user's p99 was 16 to 25 ms with the option, 21 to 23 without it, and 17 on an idle server. So the
+shared disk decided it, and the effect on the overload figures is not measured.
