@@ -207,6 +207,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of protection](independent-test-of-protection.md)
   - Alternatives: [protection-scenarios](alternatives/protection-scenarios.patch)
 - [The independent test of storage](independent-test-of-storage.md)
+- [The independent test of the operator features](independent-test-of-operator-features.md)
 
 ## Bugs
 

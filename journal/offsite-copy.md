@@ -27,7 +27,7 @@ An upload can take days, and the repository's shared lock would fail each night'
 
 ## The key
 
-cellfs wraps the remote in `crypt` itself, so that it cannot be forgotten. File names are not encrypted: they are times and random IDs, and with encrypted names a wrong key would look like an empty bucket.
+cellfs wraps the remote in `crypt` itself, so that it cannot be forgotten. File names are not encrypted: they are sequence numbers, times and random IDs, and with encrypted names a wrong key would look like an empty bucket.
 A new key starts a new series, because a series with two keys could not be restored. `secrets/` is not in the copy, since a backup host must not be able to issue tokens. A cell can be restored with new secrets, at the price of new client files and tokens.
 
 ## Trials

@@ -11,6 +11,7 @@ Reading each method that the server role may call showed these further ways:
 | The token is in `system:authuser`, and owns imported files without an owner | It has no rights in file calls |
 | `RegisterServer` claims a position that the database has lost, which starts a recovery. A "returned" entry then names the thief as a standby of any volume | Entries in file servers' caches carry a MAC |
 | `RegisterServer` gives the thief's address, `server renew` a certificate. Backup hosts and administrators then connect and present their tokens | Another host needs a token from a later enrolment |
+| `StageMove` or `StageRelease` gives the thief's address as the source's. The callee pulls from there, and presents its token. [The independent test](independent-test-of-operator-features.md) found this one | A caller cannot replace a host that the database has named |
 
 The planner already used reports only from a volume's own servers, and no file server has a signing key.
 

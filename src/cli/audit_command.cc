@@ -43,6 +43,7 @@ class ListAuditRecords : public ToolCommand {
   Task<Result<>> run_tool(Context& context, maintenance::Tool& tool) override {
     if (!query_.path.empty() && volume_name_.empty())
       co_return make_error(ErrorCode::kInvalidArgument, "--path needs --volume");
+    if (query_.path.starts_with(volume_name_ + ":/")) query_.path.erase(0, volume_name_.size() + 1);
     if (volume_name_.empty()) {
       CO_TRY(co_await read_database_records(context));
       CO_TRY(co_await read_audit_files(context));

@@ -173,6 +173,22 @@ class FileAuditReader {
   std::vector<std::string> problems_;
 };
 
+// Records outlive their users. If nobody has `name` now, it denotes its last removed holder.
+Task<Result<pb::Principal>> find_last_holder(Context& context, std::string name) {
+  Result<pb::Principal> holder =
+      co_await client::find_principal(context.location, name, context.get_deadline());
+  if (holder || holder.error().code != ErrorCode::kNotFound) co_return holder;
+  const auto all = co_await client::follow_principals(
+      context.location, {}, 0s, context.get_deadline(), client::Consistency::kAnyMember);
+  if (!all && all.error().code == ErrorCode::kAccessDenied) co_return holder;
+  CO_TRY(all);
+  for (const pb::Principal& principal : all->principals()) {
+    if (principal.name() == name && (!holder || principal.generation() > holder->generation()))
+      holder = principal;
+  }
+  co_return holder;
+}
+
 }  // namespace
 
 Task<Result<FileChanges>> list_file_changes(Context& context, maintenance::Tool& tool,
@@ -186,9 +202,8 @@ Task<Result<FileChanges>> list_file_changes(Context& context, maintenance::Tool&
     request.set_path(path);
   }
   if (!query.user.empty()) {
-    const auto user =
-        co_await client::find_principal(context.location, query.user, context.get_deadline());
-    // The other logs also know servers and removed users by name.
+    const auto user = co_await find_last_holder(context, query.user);
+    // The other logs also know servers by name.
     if (!user && user.error().code == ErrorCode::kNotFound && request.volume_id() == 0)
       co_return FileChanges{};
     CO_TRY(user);

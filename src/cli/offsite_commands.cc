@@ -99,11 +99,10 @@ class FetchCopy : public RemoteCommand {
   Result<> run(const GlobalOptions& options, const OffsiteRemote& remote,
                const std::vector<OffsiteCopy>& copies) override {
     TRY_ASSIGN(const OffsiteCopy copy, choose_copy(copies));
-    TRY_ASSIGN(const auto lost_paths, fetch_offsite_copy(remote, copy, directory_, accepts_loss_));
+    TRY_ASSIGN(const auto losses, fetch_offsite_copy(remote, copy, directory_, accepts_loss_));
     TRY_ASSIGN(const auto repository, open_repository(options, directory_));
     TRY_ASSIGN(RepositoryReport report, verify_repository(*repository));
-    for (const std::string& path : lost_paths)
-      report.problems.push_back(fmt::format("the pack {} is lost", path));
+    report.problems.insert(report.problems.end(), losses.begin(), losses.end());
     print_result({{"copy", copy.name},
                   {"time", format_wall_time(copy.time_ns)},
                   {"verified_count", report.dump_count},

@@ -58,6 +58,7 @@ def test_each_change_has_its_user_and_the_path_of_its_time(cell, tokens, volume,
         ("ada", "replace", "/four", "")]
     assert [change[2] for change in list_changes(cell, volume, "--path", "a/b/one")] == [
         "/", "/a/b/one", "/a"]
+    assert len(list_changes(cell, volume, "--path", f"{volume}:/a/b/one")) == 3
     assert list_changes(cell, volume, "--user", "ben", "--count", 1) == [
         ("ben", "remove", "/c", "directory")]
     records = cell.run_json("audit", "list", "--volume", volume)
@@ -75,6 +76,16 @@ def test_user_option_searches_all_servers(cell):
     records = cell.run_json("audit", "list", "--user", "cleo", "--timeout", 120)
     assert [(record["volume"], record["path"]) for record in records] == [
         (name, "/file") for name in volumes]
+
+
+def test_user_option_finds_a_deleted_user(cell, volume):
+    token = create_user(cell, "dora")
+    cell.run("acl", "set", f"{volume}:/", "dora", "write")
+    cell.write_file(f"{volume}:/file", b"", token_file=token)
+    cell.run("file", "rm", f"{volume}:/file", token_file=token)
+    cell.run("user", "delete", "dora")
+    records = cell.run_json("audit", "list", "--user", "dora", "--timeout", 120)
+    assert [(record["volume"], record["path"]) for record in records] == [(volume, "/file")]
 
 
 def test_only_the_owner_lists_and_not_the_names_in_private_directories(cell, tokens, volume,

@@ -256,14 +256,40 @@ def test_lost_pack_or_new_key_starts_a_new_series(volume, remote, tmp_path):
     assert b"with this key" in fetch("--copy", first_copy, status=1).stderr
 
 
+def shift_clock(day_count):
+    return {**os.environ, "LD_PRELOAD": BIN_DIRECTORY / "libcellfs_wall_clock_layer.so",
+            "CELLFS_CLOCK_OFFSET_S": str(day_count * 86_400)}
+
+
 def test_series_ends_after_its_period(volume):
     volume.send_copy()
     for day_count, is_full in (89, False), (91, True), (92, False):
-        result = volume.send_copy(environment={
-            **os.environ, "LD_PRELOAD": BIN_DIRECTORY / "libcellfs_wall_clock_layer.so",
-            "CELLFS_CLOCK_OFFSET_S": str(day_count * 86_400)})
-        assert result["is_full"] == is_full
+        assert volume.send_copy(environment=shift_clock(day_count))["is_full"] == is_full
     shutil.rmtree(min((volume.directory / "remote/cellfs-backup/file-0").iterdir()))
+    assert volume.fetch_files() == volume.files
+
+
+@pytest.mark.parametrize("day_count", [30, 1000])
+def test_copy_with_a_wrong_clock_does_not_stay_the_newest(volume, day_count):
+    volume.send_copy()
+    volume.send_copy(environment=shift_clock(day_count))
+    volume.change_and_back_up()
+    is_full = volume.send_copy()["is_full"]
+    assert volume.fetch_files() == volume.files
+    assert is_full == (day_count == 1000)  # Otherwise that series would last for years.
+
+
+def test_fetch_reports_a_dump_that_was_lost_before_it_was_sent(volume, tmp_path):
+    volume.send_copy()
+    sent_paths = set((volume.repository / "packs").iterdir())
+    volume.change_and_back_up()
+    for path in set((volume.repository / "packs").iterdir()) - sent_paths:
+        path.unlink()
+    volume.send_copy()
+    result = volume.run_offsite("fetch", "--repository", tmp_path / "older", status=3)
+    assert volume.name in str(json.loads(result.stdout)["problems"])
+    volume.back_up()
+    volume.send_copy()
     assert volume.fetch_files() == volume.files
 
 

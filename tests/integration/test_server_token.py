@@ -2,6 +2,8 @@
 
 import os
 import re
+import select
+import socket
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -183,3 +185,19 @@ def test_file_server_has_no_key_that_signs_tokens_or_certificates(cell):
         for path in (directory / parent / name for name in names):
             if path.suffix in (".key", ".pem", ".toml", ".token"):
                 assert not any(secret in path.read_bytes() for secret in secrets), path
+
+
+def test_source_address_cannot_name_another_host(cell):
+    """The callee would present its own token there."""
+    name = cell.create_volume("--server", "file-2")
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    volume_id = cell.run_json("volume", "show", name)["id"]
+    with socket.create_server(("127.0.0.1", 0)) as other_host:
+        address = "%s:%d" % other_host.getsockname()
+        request = (f'source {{ volume_id: {volume_id + 10_000} server: "file-2" snapshot_id: 9 '
+                   f'address: "{address}" }} job_id: 9999')
+        assert "error" in call_as_server(cell, "file-1", "StageMove", request)
+        assert select.select([other_host], [], [], 0)[0] == []
+    cell.write_file(f"{name}:/file", b"text")
+    cell.run("volume", "release", name)

@@ -152,6 +152,56 @@ def test_next_sync_completes_an_interrupted_rename(cell, ldap, run_sync):
     assert cell.run_json("file", "ls", "root.cell:/users/ada") == []
 
 
+@pytest.mark.parametrize("final_name", ["ada", "lovelace"])
+def test_home_follows_a_rename_after_an_incomplete_one(cell, ldap, run_sync, final_name):
+    ldap.start(format_user("ada"))
+    run_sync()
+    write_note(cell, "ada")
+    ldap.rename_entry(get_user_dn("ada"), "uid=augusta")
+    cell.write_file("root.cell:/users/augusta", b"")  # The sync fails after renaming the volume.
+    assert "the home of augusta" in run_sync(status=3)
+    cell.run("file", "rm", "root.cell:/users/augusta")
+    ldap.rename_entry(get_user_dn("augusta"), f"uid={final_name}")
+    assert run_sync() == {"renamed": 1}
+    assert list_homes(cell) == [final_name]
+    assert cell.read_file(f"root.cell:/users/{final_name}/note") == b"ada"
+
+
+def test_name_is_reused_after_an_incomplete_creation(cell, ldap, run_sync):
+    ldap.start(format_user("ada", uidNumber=5001))
+    cell.run("file", "mkdir", "root.cell:/users")
+    cell.write_file("root.cell:/users/ada", b"")
+    run_sync(status=3)
+    cell.run("file", "rm", "root.cell:/users/ada")
+    cell.write_file("user.ada:/note", b"first")
+    ldap.delete_entry(get_user_dn("ada"))
+    ldap.apply_ldif(format_user("ada"))
+    assert run_sync()["created_volume"] == 1
+    assert cell.read_file("user.ada.former-5001:/note") == b"first"
+    assert cell.run_json("file", "ls", "root.cell:/users/ada") == []
+
+
+def test_adopted_home_with_another_volume_name_follows_its_user(cell, ldap, run_sync, tmp_path):
+    (tmp_path / "people.csv").write_text("user,volume\nada,home.a\nben,user.ben\ncleo,home.c\n")
+    cell.run("user", "import", tmp_path / "people.csv")
+    names = ["ada", "ben", "cleo"]
+    ldap.start("".join(map(format_user, [*names, "dora"])))
+    run_sync("--adopt")
+    for name in names:
+        write_note(cell, name)
+    former_name = f"cleo.former-{cell.run_json('user', 'show', 'cleo')['id']}"
+
+    for old_name, new_name in [("ada", "x"), ("ben", "ada"), ("x", "ben")]:
+        ldap.rename_entry(get_user_dn(old_name), f"uid={new_name}")
+    ldap.delete_entry(get_user_dn("cleo"))
+    ldap.apply_ldif(format_user("cleo"))
+    assert run_sync()["created_volume"] == 1
+    assert run_sync() == {}
+    for name, old_name in zip(["ben", "ada", former_name], names):
+        assert cell.read_file(f"root.cell:/users/{name}/note") == old_name.encode()
+    assert cell.run_json("file", "ls", "root.cell:/users/cleo") == []
+
+
 def test_nested_cyclic_posix_and_ranged_groups(cell, ldap, run_sync):
     ada, ben, cleo = map(get_user_dn, ["ada", "ben", "cleo"])
     ldap.start("".join([

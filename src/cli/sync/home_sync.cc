@@ -14,6 +14,18 @@ constexpr size_t kConcurrency = 32;
 
 std::string make_volume_name(const std::string& user_name) { return "user." + user_name; }
 
+// Empty unless the volume exists and `user` owns it.
+Task<Result<std::optional<pb::VolumeEntry>>> find_owned_volume(Context context,
+                                                               const pb::Principal& user,
+                                                               std::string name) {
+  context.start_time = Clock::now();
+  const auto volume = co_await find_volume(context, std::move(name));
+  if (!volume && volume.error().code == ErrorCode::kNoSuchVolume) co_return std::nullopt;
+  CO_TRY(volume);
+  if (volume->settings().owner() != user.id()) co_return std::nullopt;
+  co_return *volume;
+}
+
 class HomeSync {
  public:
   HomeSync(FileContext& context, const LdapConfig& config, const auth::Directory& cell,
@@ -71,10 +83,9 @@ class HomeSync {
     if (old_name == new_name) co_return {};
     Context cell = context_.cell;
     cell.start_time = Clock::now();  // Each rename has the timeout of a command.
-    const auto volume = co_await find_volume(cell, make_volume_name(old_name));
-    if (!volume && volume.error().code == ErrorCode::kNoSuchVolume) co_return {};
-    CO_TRY(volume);
-    if (volume->settings().owner() != user.id()) co_return {};
+    CO_TRY_ASSIGN(const auto volume,
+                  co_await find_owned_volume(cell, user, make_volume_name(old_name)));
+    if (!volume) co_return {};
     pb::UpdateVolume::Request request;
     set_request_volume(request, *volume);
     request.set_name(make_volume_name(new_name));
@@ -98,10 +109,44 @@ class HomeSync {
     co_return {};
   }
 
+  // Whether the entry `name` leads to a volume of `user` that is not named after the entry, as it
+  // can for an adopted user. Such a volume keeps its name, and its mount point moves.
+  Task<Result<bool>> is_custom_home(const pb::Principal& user, std::string name) {
+    const auto status =
+        co_await get_entry_status(context_.client, {directory_.address, name}, context_.options);
+    if (!status && status.error().code == ErrorCode::kNotFound) co_return false;
+    CO_TRY(status);
+    const std::string& target = status->attributes.target();
+    if (status->attributes.type() != pb::FILE_TYPE_MOUNT_POINT ||
+        target == "#" + make_volume_name(name)) {
+      co_return false;
+    }
+    CO_TRY_ASSIGN(const auto volume,
+                  co_await find_owned_volume(context_.cell, user, target.substr(1)));
+    co_return volume.has_value();
+  }
+
+  Task<Result<>> move_custom_home(const pb::Principal& user, std::string old_name,
+                                  std::string new_name) {
+    CO_TRY_ASSIGN(const bool is_custom, co_await is_custom_home(user, old_name));
+    if (!is_custom || old_name == new_name) co_return {};
+    CO_TRY(co_await remove_mount_point(new_name));
+    pb::RenameFile::Request request;
+    request.set_source_directory(std::to_underlying(directory_.address.inode));
+    request.set_source_name(old_name);
+    request.set_target_directory(request.source_directory());
+    request.set_target_name(new_name);
+    request.set_mode(pb::RENAME_MODE_NO_REPLACE);
+    CO_TRY(co_await context_.client.mutate<pb::RenameFile>(directory_.address.view, request,
+                                                           context_.options));
+    co_return {};
+  }
+
   // All of these precede the next step, because two users can exchange their names.
   Task<Result<>> vacate_former_name(Home& home) {
     const std::string& name = home.user->ldap().home_name();
     if (name.empty()) co_return {};
+    CO_TRY(co_await move_custom_home(*home.user, name, make_former_name(name, home.user->id())));
     // A mount point names its volume, so it also serves the name's next user.
     const pb::Principal* successor = cell_.find_by_name(name);
     if (!successor || successor->id() < 0) CO_TRY(co_await remove_mount_point(name));
@@ -114,6 +159,7 @@ class HomeSync {
     const std::string& name = user.ldap().home_name();
     home.needs_import = !has_former_name(user);
     if (!name.empty()) {
+      CO_TRY(co_await move_custom_home(user, make_former_name(name, user.id()), user.name()));
       CO_TRY(co_await rename_volume(user, name, user.name()));
       CO_TRY(co_await rename_volume(user, make_former_name(name, user.id()), user.name()));
     } else if (adopted_ids_.contains(user.id())) {
@@ -122,6 +168,9 @@ class HomeSync {
       if (!status && status.error().code != ErrorCode::kNotFound) CO_TRY(status);
       home.needs_import = !status;
     }
+    if (!home.needs_import || directory_.is_new) co_return {};
+    CO_TRY_ASSIGN(const bool is_custom, co_await is_custom_home(user, user.name()));
+    home.needs_import = !is_custom;
     co_return {};
   }
 
@@ -173,6 +222,21 @@ class HomeSync {
 };
 
 }  // namespace
+
+Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
+                                   pb::SyncPrincipals::Change& rename) {
+  const std::string& home_name = user.ldap().home_name();
+  if (home_name == user.name()) co_return {};
+  CO_TRY_ASSIGN(const auto volume,
+                co_await find_owned_volume(context, user, make_volume_name(user.name())));
+  if (volume || home_name.empty()) {
+    rename.set_home_name(user.name());
+  } else if (rename.name() == home_name) {
+    // The home would count as complete, although that name may have been vacated.
+    rename.set_home_name(make_former_name(home_name, user.id()));
+  }
+  co_return {};
+}
 
 Task<Result<HomeSyncReport>> sync_homes(FileContext& context, const LdapConfig& config,
                                         const auth::Directory& cell,

@@ -13,6 +13,11 @@ struct HomeSyncReport {
   std::vector<std::string> problems;
 };
 
+// `rename` is about to replace the name under which an incomplete sync may have left the user's
+// home, so this adds that name to it. It calls no file server.
+Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
+                                   pb::SyncPrincipals::Change& rename);
+
 // Every step accepts what an interrupted run has done. An adopted user who has an entry in the
 // home directory keeps it, whatever it leads to.
 Task<Result<HomeSyncReport>> sync_homes(FileContext& context, const LdapConfig& config,

@@ -87,6 +87,10 @@ class SyncUsers : public FileCommand {
     for (const SyncStep& step : plan.steps) {
       changes.push_back(step.change);
       if (step.action == "adopt") adopted_ids.insert(step.change.id());
+      if (step.action == "rename" && step.change.id() > 0) {
+        CO_TRY(co_await record_partial_home(context.cell, *cell_.find_by_id(step.change.id()),
+                                            changes.back()));
+      }
     }
     CO_TRY_ASSIGN(const auto results, co_await apply_changes(context.cell, changes));
     for (size_t index = 0; index < results.size(); ++index) {

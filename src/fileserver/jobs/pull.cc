@@ -1,6 +1,7 @@
 #include "fileserver/jobs/pull.h"
 
 #include <tuple>
+#include "base/cell_config.h"
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "fileserver/jobs/cancellation.h"
@@ -100,6 +101,15 @@ Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, 
   co_return meter.get_byte_count();
 }
 
+// A pull presents this server's token, so a caller cannot replace the host that the location
+// database has named. The address serves a server that has started without the database.
+void learn_source_address(Peers& peers, const pb::SnapshotSource& source) {
+  const Result<HostAndPort> claimed = parse_address(source.address());
+  const Result<HostAndPort> known = parse_address(peers.get_address(source.server()).value_or(""));
+  if (claimed && (!known || known->host == claimed->host))
+    peers.set_address(source.server(), source.address());
+}
+
 }  // namespace
 
 WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver) {
@@ -153,7 +163,7 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
                                        WorkKind kind,
                                        std::shared_ptr<store::SpaceReservation> reservation,
                                        Duration stall_timeout, SpaceCheck check_space) {
-  if (!source.address().empty()) context.peers.set_address(source.server(), source.address());
+  learn_source_address(context.peers, source);
   CO_TRY_ASSIGN(rpc::Channel* const channel,
                 context.peers.get_channel(source.server(), PeerTraffic::kPulls));
   pb::OpenDump::Request open;

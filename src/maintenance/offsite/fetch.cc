@@ -15,8 +15,8 @@ constexpr char kDownloadDirectory[] = "offsite-download";
 // Nothing unless `name` is that of a series or an attempt.
 std::optional<int64_t> parse_time_ns(const std::string& name) {
   std::tm time{};
-  if (name.contains('/') || name.contains('\n') ||
-      strptime(name.c_str(), "%Y%m%dT%H%M%S", &time) == nullptr) {
+  if (name.contains('/') || name.contains('\n') || name.size() < kAttemptNumberDigits ||
+      strptime(&name[kAttemptNumberDigits], "-%Y%m%dT%H%M%S", &time) == nullptr) {
     return std::nullopt;
   }
   return Duration(timegm(&time) * 1s).count();
@@ -124,7 +124,10 @@ Result<std::vector<std::string>> fetch_offsite_copy(const OffsiteRemote& remote,
   TRY(move_durably(packs, repository / "packs"));
   TRY(sync_directory(repository));
   fs::remove_all(download);
-  return lost_paths;
+  std::vector<std::string> problems = manifest.problems;
+  for (const std::string& path : lost_paths)
+    problems.push_back(fmt::format("the pack {} is lost", path));
+  return problems;
 }
 
 }  // namespace cellfs::maintenance

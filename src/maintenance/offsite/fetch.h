@@ -18,7 +18,7 @@ Result<std::vector<OffsiteCopy>> list_offsite_copies(const OffsiteRemote& remote
 
 // `repository` must be empty or missing, or hold an interrupted fetch, which this continues. It
 // becomes a repository only at the end. With `accepts_loss`, packs that cannot be downloaded are
-// left out, and their paths are returned.
+// left out. Returns a message for each of them, and for each newest dump that the copy lacks.
 Result<std::vector<std::string>> fetch_offsite_copy(const OffsiteRemote& remote,
                                                     const OffsiteCopy& copy, const Path& repository,
                                                     bool accepts_loss);

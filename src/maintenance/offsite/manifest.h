@@ -7,6 +7,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "maintenance/pack.h"
 
@@ -15,6 +16,8 @@ namespace cellfs::maintenance {
 inline constexpr char kManifestFile[] = "manifest.json";
 inline constexpr char kCompletionFile[] = "complete";
 inline constexpr int kManifestVersion = 1;
+// A directory's name starts with the attempt's number, so that their order depends on no clock.
+inline constexpr int kAttemptNumberDigits = 8;
 
 struct OffsitePack {
   std::string attempt;
@@ -33,7 +36,8 @@ struct Manifest {
   int version = kManifestVersion;
   OffsitePacks packs;          // Of this and earlier attempts. Together they are a repository.
   std::string nightly_report;  // It tells a recovery the repository's shard.
+  std::vector<std::string> problems;  // The newest dumps that were lost before they were sent.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, version, packs, nightly_report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, version, packs, nightly_report, problems)
 
 }  // namespace cellfs::maintenance

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <charconv>
+
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/limits.h"
@@ -70,10 +72,19 @@ uint64_t compute_digest(const pb::DumpEntry& dump) {
   return compute_checksum(as_bytes(fields));
 }
 
-// They sort by time.
-std::string make_directory_name() {
-  const Duration now(get_wall_time_ns());
-  return fmt::format("{:%Y%m%dT%H%M%S}.{:03}Z-{:08x}", fmt::gmtime(now / 1s), now % 1s / 1ms,
+// It sorts after every attempt of `host` that the remote has.
+Result<std::string> make_attempt_name(const OffsiteRemote& remote, const std::string& host) {
+  constexpr uint32_t kMaxAttemptNumber = 99'999'999;
+  TRY_ASSIGN(const FileSizes sizes, remote.list_files(host));
+  uint32_t last_number = 0;
+  for (const auto& [path, size] : sizes) {
+    const std::string name = Path(path).parent_path().filename();
+    uint32_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    last_number = std::clamp(number, last_number, kMaxAttemptNumber - 1);
+  }
+  return fmt::format("{:0{}}-{:%Y%m%dT%H%M%S}Z-{:08x}", last_number + 1, kAttemptNumberDigits,
+                     fmt::gmtime(Duration(get_wall_time_ns()) / 1s),
                      static_cast<uint32_t>(generate_random_id()));
 }
 
@@ -86,10 +97,13 @@ class OffsiteSender {
 
   Result<> choose_series(const std::string& host, Duration full_copy_period) {
     remove_staging();
+    TRY_ASSIGN(attempt_, make_attempt_name(remote_, host));
     series_ = load_state<Series>(directory_ / kSeriesFile);
     contents_ = load_state<Contents>(directory_ / kContentsFile);
-    const bool is_due = contents_.directory == series_.directory &&
-                        Duration(get_wall_time_ns() - series_.start_time_ns) >= full_copy_period;
+    // The age is negative if the clock was ahead at the start.
+    const Duration age(get_wall_time_ns() - series_.start_time_ns);
+    const bool is_due =
+        contents_.directory == series_.directory && std::chrono::abs(age) >= full_copy_period;
     bool continues = !is_due && series_.fingerprint == remote_.get_fingerprint() &&
                      series_.directory.starts_with(host + "/");
     if (continues) {
@@ -115,12 +129,19 @@ class OffsiteSender {
       TRY_ASSIGN(const History dumps, repository->get_catalog().list_pack_dumps(pack_id));
       bool has_new_dump = false;
       for (const pb::DumpEntry& dump : dumps) {
-        if (dump.is_unreadable()) continue;
-        digests.push_back(compute_digest(dump));
-        has_new_dump |= !std::ranges::binary_search(contents_.dump_digests, digests.back());
+        const uint64_t digest = compute_digest(dump);
+        const bool is_new = !std::ranges::binary_search(contents_.dump_digests, digest);
+        if (is_new && dump.is_unreadable()) {
+          TRY(record_lost_dump(*repository, dump));
+          continue;
+        }
+        digests.push_back(digest);
+        has_new_dump |= is_new;
       }
       if (has_new_dump) TRY(stage_pack(repository->get_pack_directory(), pack_id));
     }
+    if (!repository->check_catalog_is_complete())
+      losses_.problems.emplace_back("a pack was unreadable, which may have had newer dumps");
     if (digests.empty())
       return make_error(ErrorCode::kNotFound, "{} has no backup yet", directory_.string());
     std::ranges::sort(digests);
@@ -153,8 +174,8 @@ class OffsiteSender {
     TRY_ASSIGN(const bool is_intact, is_series_intact());
     if (!is_intact)
       return make_error(ErrorCode::kIo, "the remote lacks packs that were sent to it");
-    const nlohmann::json manifest =
-        Manifest{.packs = contents_.packs, .nightly_report = nightly_report_};
+    const nlohmann::json manifest = Manifest{
+        .packs = contents_.packs, .nightly_report = nightly_report_, .problems = losses_.problems};
     for (const auto& [name, text] :
          {std::pair(kManifestFile,
                     manifest.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)),
@@ -186,6 +207,16 @@ class OffsiteSender {
     return true;
   }
 
+  // Otherwise the previous dump would pass for the newest. Verification finds any other gap.
+  Result<> record_lost_dump(const Repository& repository, const pb::DumpEntry& dump) {
+    TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(dump.volume_id()));
+    if (get_dump_key(history.back()) == get_dump_key(dump)) {
+      losses_.add_problem(dump, {.code = ErrorCode::kCorrupt,
+                                 .message = "the backup host lost this dump before sending it"});
+    }
+    return {};
+  }
+
   Result<> stage_pack(const Path& pack_directory, uint64_t pack_id) {
     const Path path = get_pack_path(pack_directory, pack_id);
     TRY_ASSIGN(const File file, File::open(path, O_RDONLY));
@@ -214,11 +245,12 @@ class OffsiteSender {
   const Path directory_;
   const Path staging_ = directory_ / kStagingDirectory;
   const OffsiteRemote remote_;
-  const std::string attempt_ = make_directory_name();
+  std::string attempt_;
   Series series_;
   Contents contents_;
   std::vector<uint64_t> staged_pack_ids_;
   std::string nightly_report_;
+  RepositoryReport losses_;
   OffsiteSendReport report_;
 };
 
