@@ -1,7 +1,7 @@
 # The independent test of the operator features
 
 A tester who wrote none of them read `user sync`, the file audit, the off-site copy, the restricted server token and `group usage`, and forced each suspicion on the real programs.
-Every finding but the two small ones came from reading. Each of those has a test that failed before its fix.
+All findings but the last came from reading, and each has a test that fails without its fix.
 
 ## Findings
 
@@ -12,6 +12,7 @@ Every finding but the two small ones came from reading. Each of those has a test
 | Wrong answer | A dump that the repository had lost was left out, and the fetch verified the older one without a problem | The manifest names it | `test_fetch_reports_a_dump_that_was_lost_before_it_was_sent` |
 | Wrong answer | A rename after an incomplete sync gave the user an empty home or none | [The rename records where the home is](bugs/sync-gives-empty-home.md) | `test_home_follows_a_rename_after_an_incomplete_one`, `test_name_is_reused_after_an_incomplete_creation` |
 | Wrong answer | A renamed user whose adopted volume was not `user.NAME` got an empty home, and the name's next holder none | The mount point moves | `test_adopted_home_with_another_volume_name_follows_its_user` |
+| Wrong answer | So did one whose `user.NAME` had another owner | The sync reports it, and leaves the home | `test_home_with_another_owner_is_not_replaced` |
 | Small | `audit list --user` showed no file changes of a deleted user | The name denotes its last holder | `test_user_option_finds_a_deleted_user` |
 | Small | `audit list --path VOLUME:/PATH` matched nothing | The prefix is accepted | `test_each_change_has_its_user_and_the_path_of_its_time` |
 
@@ -24,10 +25,11 @@ Every finding but the two small ones came from reading. Each of those has a test
 - A vouch after replacing the signing key, or the authority's key: every lost entry returned. After replacing both, two lost moves did not, although reads were right. The manual warned only of users, and now names volumes too.
 - By reading only: a partial LDAP result, the audit's rings and private directories, each step of an interrupted copy or fetch, and what the remote can see.
 
-## What remains, from reading
+## What remains
+
+The first has an expected-failure test. The others come from reading, and were not forced.
 
 - A file server that has reached no location server since its start knows no hosts, and believes a caller's address. Closing that needs the addresses in its entry cache.
 - `DecideMove` checks its caller only while the target has a current entry. Another server that guesses the job's ID can then discard the staged copy, or end inherited leases early. It reads nothing that way.
 - Memberships are changed by name. If a second sync swaps two names between the first one's plan and its call, the wrong user is a member until the next sync.
-- A renamed user gets a new home if `user.NAME` has another owner. The old volume keeps its name.
 - Two cells that share a remote, a key and a backup host's name mix their copies.

@@ -7,7 +7,7 @@ Found by the independent test of the operator features, before the feature's rel
 **Cause.** The principal recorded the name of its last complete home. An incomplete sync could leave the volume under the present name, which the next rename forgot.
 And the sync looked only for volumes called `user.NAME`, although an adopted user's can have any name.
 
-**Fix.** A rename records the present name in the same change, if the volume has it. A mount point that leads to another volume of the user is moved.
+**Fix.** A rename records the present name in the same change, if the volume has it. A mount point that leads to another volume of the user is moved. A home with another owner is reported, and stays.
 
 **Rejected.** Completing the home before the rename: that would wait for a file server, while the name's next holder could log in to the old account.
 

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cell import run_cellfs
+from support.cell import run_cellfs, wait_until
+from support.known_issues import check_known_issue
 from support.raw_calls import CallError, call_method
 
 UNASSIGNED = "knows no assignment"
@@ -187,17 +188,35 @@ def test_file_server_has_no_key_that_signs_tokens_or_certificates(cell):
                 assert not any(secret in path.read_bytes() for secret in secrets), path
 
 
+def pulls_from_other_host(cell):
+    """Whether file-1 connects to a source address that file-2 names, and so presents its token."""
+    with socket.create_server(("127.0.0.1", 0)) as other_host, ThreadPoolExecutor() as executor:
+        address = "%s:%d" % other_host.getsockname()
+        reply = executor.submit(
+            call_as_server, cell, "file-1", "StageMove", 'job_id: 9999 source { volume_id: 99999 '
+            f'server: "file-2" snapshot_id: 9 address: "{address}" }}')
+        while not reply.done():
+            if select.select([other_host], [], [], 0.1)[0]:
+                other_host.close()
+                return True
+        assert "volume 99999" in reply.result()  # The real file-2 has answered the pull.
+        return False
+
+
 def test_source_address_cannot_name_another_host(cell):
-    """The callee would present its own token there."""
     name = cell.create_volume("--server", "file-2")
     cell.run("volume", "add-replica", name, "file-1")
     cell.run("volume", "release", name)
-    volume_id = cell.run_json("volume", "show", name)["id"]
-    with socket.create_server(("127.0.0.1", 0)) as other_host:
-        address = "%s:%d" % other_host.getsockname()
-        request = (f'source {{ volume_id: {volume_id + 10_000} server: "file-2" snapshot_id: 9 '
-                   f'address: "{address}" }} job_id: 9999')
-        assert "error" in call_as_server(cell, "file-1", "StageMove", request)
-        assert select.select([other_host], [], [], 0)[0] == []
-    cell.write_file(f"{name}:/file", b"text")
-    cell.run("volume", "release", name)
+    assert not pulls_from_other_host(cell)
+
+
+@pytest.mark.known_issue("a file server does not store its peers' addresses")
+def test_source_address_cannot_name_another_host_after_a_restart_in_an_outage(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.kill_node("location-0")
+    cell.kill_node("file-1")
+    cell.run("cluster", "start", cell.directory, "file-1", "--timeout", 1, status=None)
+    wait_until(lambda: "error" not in call_as_server(cell, "file-1", "ListLocalVolumes", ""), 120)
+    has_connected = pulls_from_other_host(cell)
+    with check_known_issue():
+        assert not has_connected

@@ -202,6 +202,19 @@ def test_adopted_home_with_another_volume_name_follows_its_user(cell, ldap, run_
     assert cell.run_json("file", "ls", "root.cell:/users/cleo") == []
 
 
+def test_home_with_another_owner_is_not_replaced(cell, ldap, run_sync):
+    ldap.start(format_user("ada"))
+    run_sync()
+    write_note(cell, "ada")
+    cell.run("volume", "set", "user.ada", "--owner", "admin")
+    ldap.rename_entry(get_user_dn("ada"), "uid=augusta")
+    assert "volume set user.ada --owner augusta" in run_sync(status=3)
+    assert list_homes(cell) == ["ada"]
+    cell.run("volume", "set", "user.ada", "--owner", "augusta")
+    assert run_sync() == {}
+    assert cell.read_file("root.cell:/users/augusta/note") == b"ada"
+
+
 def test_nested_cyclic_posix_and_ranged_groups(cell, ldap, run_sync):
     ada, ben, cleo = map(get_user_dn, ["ada", "ben", "cleo"])
     ldap.start("".join([

@@ -142,10 +142,32 @@ class HomeSync {
     co_return {};
   }
 
+  // A home with another owner, as after an import, would be replaced by an empty one.
+  Task<Result<>> check_home_owner(const pb::Principal& user, std::string name) {
+    const std::string volume_name = make_volume_name(name);
+    const auto status =
+        co_await get_entry_status(context_.client, {directory_.address, name}, context_.options);
+    if (!status && status.error().code != ErrorCode::kNotFound) CO_TRY(status);
+    if (!status || status->attributes.target() != "#" + volume_name) co_return {};
+    Context cell = context_.cell;
+    cell.start_time = Clock::now();
+    const auto volume = co_await find_volume(cell, volume_name);
+    if (!volume && volume.error().code == ErrorCode::kNoSuchVolume) co_return {};
+    CO_TRY(volume);
+    // After an incomplete sync, it can be the home of the name's next user.
+    const pb::Principal* successor = cell_.find_by_name(name);
+    const int32_t owner = volume->settings().owner();
+    if (owner == user.id() || (successor && owner == successor->id())) co_return {};
+    co_return make_error(ErrorCode::kConflict,
+                         "volume {0} has another owner: run `cellfs volume set {0} --owner {1}`",
+                         volume_name, user.name());
+  }
+
   // All of these precede the next step, because two users can exchange their names.
   Task<Result<>> vacate_former_name(Home& home) {
     const std::string& name = home.user->ldap().home_name();
     if (name.empty()) co_return {};
+    CO_TRY(co_await check_home_owner(*home.user, name));
     CO_TRY(co_await move_custom_home(*home.user, name, make_former_name(name, home.user->id())));
     // A mount point names its volume, so it also serves the name's next user.
     const pb::Principal* successor = cell_.find_by_name(name);
@@ -229,7 +251,7 @@ Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
   if (home_name == user.name()) co_return {};
   CO_TRY_ASSIGN(const auto volume,
                 co_await find_owned_volume(context, user, make_volume_name(user.name())));
-  if (volume || home_name.empty()) {
+  if (volume) {
     rename.set_home_name(user.name());
   } else if (rename.name() == home_name) {
     // The home would count as complete, although that name may have been vacated.
