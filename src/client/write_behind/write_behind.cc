@@ -17,6 +17,11 @@ bool has_waiting_program(const pb::WriteFile::Request& request) { return !reques
 bool has_waiting_program(const pb::SetLock::Request&) { return false; }
 bool has_waiting_program(const rpc::Message&) { return true; }
 
+// Replaces `result` only after a failure.
+Task<> drain_backlog(Backlog& backlog, CallOptions options, Result<>& result) {
+  if (Result<> drained = co_await backlog.drain_changes(options); !drained) result = drained;
+}
+
 }  // namespace
 
 WriteBehind::WriteBehind(Client& client, ClientState& state) : client_(client), state_(state) {}
@@ -236,12 +241,9 @@ Task<Result<bool>> WriteBehind::prepare_write(View view, InodeId file, CallOptio
 Task<Result<>> WriteBehind::flush_changes(CallOptions options) {
   state_.set_default_deadline(options);
   Result<> result;
-  const auto drain_backlog = [&](Backlog& backlog) -> Task<> {
-    if (Result<> drained = co_await backlog.drain_changes(options); !drained) result = drained;
-  };
   std::vector<Task<>> drains;
   for (const auto& [volume, backlog] : backlogs_) {
-    if (backlog->get_size() > 0) drains.push_back(drain_backlog(*backlog));
+    if (backlog->get_size() > 0) drains.push_back(drain_backlog(*backlog, options, result));
   }
   co_await wait_for_all(std::move(drains));
   co_return result;
