@@ -151,7 +151,16 @@ void VolumeState::complete_without_change(Mutation& mutation, Result<Commit> out
     on_done(std::move(outcome));
   };
   if (pending_commit_count_ == 0) return complete(get_store().get_durable_position());
-  submit_batch(mutation, {}, {}, std::move(complete));
+  if (!mirror_) return submit_batch(mutation, {}, {}, std::move(complete));
+  // Later commits wait behind it in the mirror, so they must share its loop. Otherwise a commit
+  // after the mirror's end could be published before them.
+  ++pending_commit_count_;
+  submit_batch(mutation, {}, {},
+               [self = shared_from_this(),
+                complete = std::move(complete)](const Result<uint64_t>& position) mutable {
+                 --self->pending_commit_count_;
+                 complete(position);
+               });
 }
 
 void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::string result) {

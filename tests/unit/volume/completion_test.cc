@@ -1,5 +1,6 @@
 // What readers see between a commit's sync and its completion.
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "runtime/event_loop.h"
@@ -12,14 +13,19 @@ namespace {
 
 class CompletionTest : public VolumeFixture {
  protected:
-  // Returns once the write is synced.
   std::future<void> overwrite_file(InodeId file, const std::string& data, EventLoop* loop) {
+    return run_until_synced(
+        [=](Transaction& transaction) { return transaction.write_file(file, 0, data); }, loop);
+  }
+
+  // The future is ready once the mutation has completed.
+  std::future<void> run_until_synced(const TransactionHook& body, EventLoop* loop) {
     store::Store& store = volume_->get_state().get_store();
     std::promise<void> promise;
     std::future<void> completion = promise.get_future();
     volume_->get_state().mutate(
         {.body = [=, this](Transaction& transaction) -> Result<std::string> {
-           TRY(transaction.write_file(file, 0, data));
+           TRY(body(transaction));
            has_run_ = true;
            return {};
          },
@@ -61,6 +67,37 @@ TEST_F(CompletionTest, CommitsFromDifferentLoopsArePublishedInOrder) {
   // Without pending commits, the volume no longer depends on the first loop.
   overwrite_file(file, "4", &second_loop.get_loop()).get();
   EXPECT_EQ(read_file(file), "4");
+}
+
+TEST_F(CompletionTest, CommitsArePublishedInOrderAcrossTheEndOfAMirror) {
+  const InodeId file = create_file("file", "0");
+  const auto mirror = std::make_shared<CommitMirror>([] {}, /*id=*/1);
+  mutate([&](Transaction& transaction) { return attach_mirror(transaction, mirror); });
+  EventLoop first_loop;
+  LoopThread second_loop("second");
+
+  // The first loop stalls between a commit and a mutation without changes, which is in the mirror.
+  std::future<void> first = overwrite_file(file, "1", &first_loop);
+  std::latch has_stalled(1);
+  std::latch may_resume(1);
+  first_loop.post([&] {
+    has_stalled.count_down();
+    may_resume.wait();
+  });
+  std::future<void> unchanged =
+      run_until_synced([](Transaction&) { return Result<>(); }, &first_loop);
+  const std::jthread thread([&] { first_loop.run(); });
+  has_stalled.wait();
+
+  std::future<void> second = overwrite_file(file, "2", &second_loop.get_loop());
+  run_blocking(second_loop.get_loop(), second_loop.get_loop().sleep_for(0s));
+  mirror->detach(/*is_acknowledgeable=*/true);
+  std::future<void> third = overwrite_file(file, "3", &second_loop.get_loop());
+  run_blocking(second_loop.get_loop(), second_loop.get_loop().sleep_for(0s));
+  may_resume.count_down();
+  for (std::future<void>* completion : {&first, &unchanged, &second, &third}) completion->get();
+  EXPECT_EQ(read_file(file), "3");
+  first_loop.stop();
 }
 
 TEST_F(CompletionTest, CleanerKeepsDataUntilTheStandbyConfirmsItsReplacement) {
