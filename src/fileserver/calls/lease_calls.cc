@@ -39,8 +39,11 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   const VolumeId volume{request.view().volume_id()};
   call.set_volume(volume);
   call.mark_parked();
-  const auto barrier = std::make_shared<Barrier>([call = std::move(call)](bool) mutable {
-    call.send_reply(pb::AwaitAcknowledgement::Reply());
+  const ServedPartition* const partition = view ? view->copy->partition : nullptr;
+  const auto barrier = std::make_shared<Barrier>([call = std::move(call), partition](bool) mutable {
+    // A failure of the disk also ends the hold for a standby that lacks the changes.
+    const Result<> usable = partition != nullptr ? partition->check_usable() : Result<>();
+    usable ? call.send_reply(pb::AwaitAcknowledgement::Reply()) : call.send_error(usable.error());
   });
   const TimePoint now = Clock::now();
   for (const uint64_t inode : std::set(request.inodes().begin(), request.inodes().end())) {
