@@ -208,6 +208,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
   - Alternatives: [protection-scenarios](alternatives/protection-scenarios.patch)
 - [The independent test of storage](independent-test-of-storage.md)
 - [The independent test of the operator features](independent-test-of-operator-features.md)
+- [The independent test of the commit path and of migrating connections](independent-test-of-commit-path.md)
 
 ## Bugs
 
