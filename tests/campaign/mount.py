@@ -8,7 +8,7 @@ import time
 
 from campaign.disk_errors import DiskError
 from support.cell import wait_until
-from support.mount import is_mounted
+from support.mount import EXTRA_OPTIONS, is_mounted
 
 
 class Mount:
@@ -29,7 +29,7 @@ class Mount:
                 self.daemon = self.testbed.start_program(
                     self.host, "cellfs", "mount", self.path, "--volume", self.volume,
                     "--cache-directory", self.testbed.disks[self.host].path / self.volume,
-                    "--foreground", token_file=token_file, stderr=log_file)
+                    "--foreground", *EXTRA_OPTIONS, token_file=token_file, stderr=log_file)
                 self.testbed.mount_daemons[self.host].append(self.daemon)
                 wait_until(lambda: is_mounted(self.path) or self.daemon.poll() is not None,
                            timeout_s=200)

@@ -59,6 +59,19 @@ TEST_F(VolumeLeaseTest, OtherSessionsWaitForItsReturnAlsoAfterACrashAndAMove) {
   EXPECT_GE(owner_elsewhere_.create_file(kRoot, "next"), grant_.end_inode());
 }
 
+TEST_F(VolumeLeaseTest, RenewalsDoNotKeepARecalledLeaseWithoutProgress) {
+  set_rights("/", "member", "write");
+  acquire_lease(member_);
+  member_.call<pb::RenewLease>("");
+  const auto lookup = owner_.start_call<pb::Lookup>("directory: 1 name: 'file'");
+  member_.wait_for_recall();
+  while (!lookup.is_answered()) {
+    member_.call<pb::RenewHolds>("lock_tokens <key: 0 value: {}>", grant_.lease_token());
+    run_loop_for(1s);
+  }
+  EXPECT_OK(lookup.wait_for_reply());
+}
+
 TEST_F(VolumeLeaseTest, ABatchWaitsForItsPredecessor) {
   acquire_lease(owner_);
   const auto second =

@@ -1,0 +1,124 @@
+"""Forced orders of events that mount --write-behind once got wrong."""
+
+import errno
+import fcntl
+import functools
+import os
+import random
+import types
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from support.cell import wait_until
+from support.mount import expect_errno, start_blocked_call
+from support.outages import pause_server
+from support.volumes import create_pair, show_volume, wait_for_standby
+from support.write_behind import hold_backlog, sync_directory
+
+MAX_BATCH_CHANGE_COUNT = 256  # kMaxBatchChangeCount in src/base/write_behind_limits.h.
+HOLD_DURATION_S = 20
+
+
+@pytest.fixture
+def cell(client_network, start_cell):
+    return start_cell(file_servers=3, location_servers=1)
+
+
+def test_a_batch_with_a_large_commit_keeps_the_standby_in_sync(cell, start_mount):
+    """Each change of a few bytes commits an inode of 60 kB. A frame has at most 8 MiB."""
+    volume = create_pair(cell)
+    wait_for_standby(cell, volume)
+    mount = start_mount(cell, volume, "--write-behind")
+    paths = [mount.path / str(index) for index in range(MAX_BATCH_CHANGE_COUNT)]
+    for path in paths:
+        path.touch()
+        os.setxattr(path, "user.large", random.randbytes(60_000))
+
+    def change_times(directory):
+        for path in paths:
+            os.utime(path, (1, 2))
+
+    with hold_backlog(mount, functools.partial(pause_server, cell, "file-1"), change_times):
+        pass
+    sync_directory(mount.path)
+    assert not [line for line in cell.read_log_lines() if "over the limit" in line]
+    wait_for_standby(cell, volume)
+    cell.kill_node("file-1")
+    wait_until(lambda: show_volume(cell, volume)["server"] == "file-2")
+    observer = start_mount(cell, volume)
+    assert {(observer.path / path.name).stat().st_mtime for path in paths} == {2}
+
+
+def unlock_file(file):
+    fcntl.flock(file, fcntl.LOCK_UN)
+
+
+@pytest.mark.parametrize("synchronize", [os.fsync, unlock_file])
+def test_fsync_and_unlock_wait_for_other_volumes(cell, start_mount, synchronize):
+    volume, other_volume = (cell.create_volume("--server", name) for name in ("file-0", "file-1"))
+    cell.run("mountpoint", "create", f"{volume}:/other", other_volume)
+    mount = start_mount(cell, volume, "--write-behind")
+    other_root = types.SimpleNamespace(path=mount.path / "other")
+    with open(mount.path / "file", "wb") as file, ThreadPoolExecutor() as executor:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with hold_backlog(other_root, functools.partial(pause_server, cell, "file-1")):
+            call = start_blocked_call(executor, synchronize, file)
+            assert not wait([call], 1).done
+        call.result()
+
+
+def test_each_open_descriptor_reports_a_loss(client_network, cell, start_mount):
+    """Neither another descriptor's fsync nor the unlock at a close may consume the error."""
+    volume = cell.create_volume("--server", "file-1")
+    cell.write_file(f"{volume}:/lock", b"")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume, "--write-behind")
+    descriptors = [os.open(mount.path, os.O_RDONLY) for _ in range(2)]
+    try:
+        with open(mount.path / "lock", "rb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_SH)
+            with hold_backlog(mount, client_network.drop_packets):
+                cell.write_file(f"{volume}:/other", b"other")
+            wait_until(lambda: list(mount.cache_directory.glob("failed-writes/*/errors.log")))
+        cell.run("file", "ls", f"{volume}:/")
+        with expect_errno(errno.EIO):
+            sync_directory(mount.path)
+        for descriptor in descriptors:
+            with expect_errno(errno.EIO):
+                os.fsync(descriptor)
+        sync_directory(mount.path)
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
+@pytest.mark.time_limit
+def test_a_restart_does_not_revive_an_expired_lease(client_network, cell, start_mount):
+    volume = cell.create_volume("--server", "file-1")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume, "--write-behind")
+    with hold_backlog(mount, client_network.drop_packets):
+        mount.process.kill()
+    cell.run("file", "ls", f"{volume}:/", "--timeout", 120)
+    # A clean stop, because the read does not wait until the expiry is durable.
+    cell.stop_supervisor("file-1")
+    cell.start_node("file-1")
+    cell.run("status", "--wait")
+    cell.run("file", "ls", f"{volume}:/", "--timeout", HOLD_DURATION_S * 3 // 4)
+
+
+@pytest.mark.time_limit
+def test_a_slow_link_does_not_make_other_clients_time_out(client_network, cell, start_mount):
+    """The link needs 34 s for the file, which is more than a command's default timeout."""
+    volume = cell.create_volume("--server", "file-1")
+    with client_network.enter_client_machine(rate="1mbit"):
+        mount = start_mount(cell, volume, "--write-behind")
+    (mount.path / "first").touch()
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit((mount.path / "large").write_bytes, random.randbytes(4 << 20))
+        wait([write], 2)
+        try:
+            cell.run("file", "ls", f"{volume}:/", "--timeout", HOLD_DURATION_S)
+        finally:
+            mount.process.kill()
