@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -35,9 +36,10 @@ class JournaledDisk(FaultyDisk, Disk):
 class Faults:
     """Each returns once `volume` is served again."""
 
-    def __init__(self, cell, client_network, mount, volume, disks, generator):
+    def __init__(self, cell, client_network, mount, volume, disks, generator, observe_volume):
         self.cell, self.client_network, self.mount = cell, client_network, mount
         self.volume, self.disks, self.generator = volume, disks, generator
+        self.observe_volume = observe_volume
 
     def get_server(self):
         return show_volume(self.cell, self.volume)["server"]
@@ -58,13 +60,20 @@ class Faults:
         with pause_server(self.cell, self.get_server()):
             self.continue_outage()
 
+    def observe_during_outage(self, outage):
+        """The observer starts while the mount cannot send its backlog."""
+        with ThreadPoolExecutor() as executor:
+            with outage:
+                self.continue_outage()
+                observation = executor.submit(self.observe_volume)
+                wait([observation], 0.5)
+            observation.result()
+
     def freeze_mount(self):
-        with self.mount.freeze():
-            self.continue_outage()
+        self.observe_during_outage(self.mount.freeze())
 
     def cut_off_mount(self):
-        with self.client_network.drop_packets():
-            self.continue_outage()
+        self.observe_during_outage(self.client_network.drop_packets())
 
     def move_volume(self):
         self.cell.run("volume", "move", self.volume, self.choose_other_server())
@@ -107,6 +116,7 @@ def view_snapshot(cell, volume, names, output_directory, requires_sync=False):
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
 def test_other_clients_see_a_prefix_with_every_returned_change(client_network, start_cell,
                                                                start_mount, tmp_path, seed):
+    """With an even seed, the writers' mount is cut off and killed at the end."""
     cell, generator = start_cell(file_servers=4, location_servers=1), random.Random(seed)
     disks = {server: JournaledDisk(cell, tmp_path / server, server) for server in SERVERS}
     cell.run("status", "--wait")
@@ -135,7 +145,7 @@ def test_other_clients_see_a_prefix_with_every_returned_change(client_network, s
     has_ended, may_fail = context.Event(), context.Event()
     with client_network.enter_client_machine():
         mount = start_mount(cell, volume, "--write-behind")
-    faults = Faults(cell, client_network, mount, volume, disks, generator)
+    faults = Faults(cell, client_network, mount, volume, disks, generator, observe_volume)
     with start_processes(*[(record_changes, mount.path / name, tmp_path / name, f"{seed} {name}",
                             has_ended, may_fail) for name in names]):
         for _ in range(FAULT_COUNT):
@@ -145,10 +155,13 @@ def test_other_clients_see_a_prefix_with_every_returned_change(client_network, s
             counts[inject_fault.__name__] += 1
             time.sleep(generator.uniform(0, 1.5))
             observe_volume()
-        if seed % 2:
+        if seed % 2 == 0:
             time.sleep(2.5)
             may_fail.set()
-            mount.process.kill()
+            with client_network.drop_packets():
+                time.sleep(1)
+                mount.process.kill()
+                mount.process.wait()
         has_ended.set()
     add_snapshot_views(requires_sync=may_fail.is_set())
 
