@@ -59,16 +59,20 @@ TEST_F(VolumeLeaseTest, OtherSessionsWaitForItsReturnAlsoAfterACrashAndAMove) {
   EXPECT_GE(owner_elsewhere_.create_file(kRoot, "next"), grant_.end_inode());
 }
 
-TEST_F(VolumeLeaseTest, RenewalsDoNotKeepARecalledLeaseWithoutProgress) {
-  set_rights("/", "member", "write");
-  acquire_lease(member_);
-  member_.call<pb::RenewLease>("");
-  const auto lookup = owner_.start_call<pb::Lookup>("directory: 1 name: 'file'");
-  member_.wait_for_recall();
-  while (!lookup.is_answered()) {
-    member_.call<pb::RenewHolds>("lock_tokens <key: 0 value: {}>", grant_.lease_token());
-    run_loop_for(1s);
-  }
+TEST_F(VolumeLeaseTest, ItsHolderCannotRestartTheTimeoutOfARecall) {
+  acquire_lease(owner_);
+  owner_.call<pb::RenewLease>("");
+  const auto lookup = owner_elsewhere_.start_call<pb::Lookup>("directory: 1 name: 'file'");
+  owner_.wait_for_recall();
+  const auto grant = owner_.start_call<pb::AcquireVolumeLease>("header <requests_callback: true>")
+                         .wait_for_reply();
+  ASSERT_EQ(get_error_code(grant), ErrorCode::kLocked);
+  EXPECT_EQ(grant.error().retry_delay, 0s);  // A pause between two recalls would not help.
+  EXPECT_EQ(owner_.get_error<pb::SetLock>(
+                "header <lock_token: {}> inode: 0 lock <mode: LOCK_MODE_UNLOCKED>",
+                grant_.lease_token()),
+            ErrorCode::kInvalidArgument);
+  owner_.call<pb::ReleaseVolumeLease>("lease_token: {}", grant_.lease_token());
   EXPECT_OK(lookup.wait_for_reply());
 }
 

@@ -95,6 +95,17 @@ Result<> require_idle_clients(MutationContext& context) {
             .retry_delay = std::chrono::ceil<std::chrono::milliseconds>(idle_time - now)});
 }
 
+// A new grant would restart the limit on the renewals of a recalled lease.
+Result<> require_no_recalled_lease(MutationContext& context) {
+  TRY_ASSIGN(const pb::LockRecord record, load_lease(context));
+  const VolumeId volume = context.make_key(kVolumeLeaseInode).volume;
+  if (get_lock_token(record, context.session_key) == 0 ||
+      context.holds.find_volume_recall_time(volume) == TimePoint::min()) {
+    return {};
+  }
+  return make_error(ErrorCode::kLocked, "the caller must first return its recalled lease");
+}
+
 // The durable records lack the latest locks, and the holds those from before a restart or a move.
 Result<std::set<InodeId>> list_foreign_locks(MutationContext& context) {
   const std::vector<InodeId> held_files = context.holds.list_foreign_holds(
@@ -323,6 +334,7 @@ Result<> execute_call(MutationContext& context, const pb::AcquireVolumeLease::Re
     return make_error(ErrorCode::kNoSpace, "the partition has less than {} free bytes",
                       kMinAvailableBytes);
   }
+  TRY(require_no_recalled_lease(context));
   TRY(require_idle_clients(context));
   TRY_ASSIGN(const std::set<InodeId> locked_files, list_foreign_locks(context));
   for (const InodeId file : locked_files) reply.add_locked_inodes(std::to_underlying(file));
