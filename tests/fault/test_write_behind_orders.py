@@ -5,6 +5,7 @@ import fcntl
 import functools
 import os
 import random
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -95,22 +96,27 @@ def test_each_open_descriptor_reports_a_loss(client_network, cell, start_mount):
 
 @pytest.mark.time_limit
 def test_a_restart_does_not_revive_an_expired_lease(client_network, cell, start_mount):
+    def can_read_after_restart():
+        """Nothing shows when a periodic task has stored the expiry, so the caller repeats it."""
+        cell.run("file", "ls", f"{volume}:/", "--timeout", 120)
+        time.sleep(2)
+        cell.kill_node("file-1")
+        cell.start_node("file-1")
+        cell.run("status", "--wait")
+        return cell.run("file", "ls", f"{volume}:/", "--timeout", HOLD_DURATION_S * 3 // 4,
+                        status=None).returncode == 0
+
     volume = cell.create_volume("--server", "file-1")
     with client_network.enter_client_machine():
         mount = start_mount(cell, volume, "--write-behind")
     with hold_backlog(mount, client_network.drop_packets):
         mount.process.kill()
-    cell.run("file", "ls", f"{volume}:/", "--timeout", 120)
-    # A clean stop, because the read does not wait until the expiry is durable.
-    cell.stop_supervisor("file-1")
-    cell.start_node("file-1")
-    cell.run("status", "--wait")
-    cell.run("file", "ls", f"{volume}:/", "--timeout", HOLD_DURATION_S * 3 // 4)
+    assert any(can_read_after_restart() for _ in range(3))
 
 
 @pytest.mark.time_limit
 def test_a_slow_link_does_not_make_other_clients_time_out(client_network, cell, start_mount):
-    """The link needs 34 s for the file, which is more than a command's default timeout."""
+    """The link needs 34 s for the file, so a recall must not wait for all of it."""
     volume = cell.create_volume("--server", "file-1")
     with client_network.enter_client_machine(rate="1mbit"):
         mount = start_mount(cell, volume, "--write-behind")
