@@ -68,10 +68,10 @@ TEST_F(VolumeLeaseTest, ItsHolderCannotRestartTheTimeoutOfARecall) {
                          .wait_for_reply();
   ASSERT_EQ(get_error_code(grant), ErrorCode::kLocked);
   EXPECT_EQ(grant.error().retry_delay, 0s);  // A pause between two recalls would not help.
-  EXPECT_EQ(owner_.get_error<pb::SetLock>(
-                "header <lock_token: {}> inode: 0 lock <mode: LOCK_MODE_UNLOCKED>",
-                grant_.lease_token()),
-            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(
+      owner_.get_error<pb::SetLock>(
+          "header <lock_token: {}> inode: 0 lock <mode: LOCK_MODE_UNLOCKED>", grant_.lease_token()),
+      ErrorCode::kInvalidArgument);
   owner_.call<pb::ReleaseVolumeLease>("lease_token: {}", grant_.lease_token());
   EXPECT_OK(lookup.wait_for_reply());
 }

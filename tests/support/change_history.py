@@ -64,7 +64,8 @@ def record_changes(directory, record_path, seed, has_ended, may_fail):
     generator, files = random.Random(seed), {}
     with open(record_path, "w", buffering=1) as record_file:
         def record_step(return_time, is_synced=False):
-            step = Step(return_time, compute_digest(files), len(files.get(LOG_NAME, b"")), is_synced)
+            log_size = len(files.get(LOG_NAME, b""))
+            step = Step(return_time, compute_digest(files), log_size, is_synced)
             print(json.dumps(step), file=record_file)
 
         record_step(0, is_synced=True)
