@@ -209,6 +209,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of storage](independent-test-of-storage.md)
 - [The independent test of the operator features](independent-test-of-operator-features.md)
 - [The independent test of the commit path and of migrating connections](independent-test-of-commit-path.md)
+- [The independent test of write-behind](independent-test-of-write-behind.md)
 
 ## Bugs
 
