@@ -1,7 +1,7 @@
 # One stream: copies and waits
 
 **Problem.** One stream should read at 1,500 MiB/s, through the library and through a mount. After the credit pool, a3617b3 read at 650
-to 790 and wrote at 590, where 4ceb03b had 650 to 870 and 830. **The target is missed**: see [the results](../docs/internals/performance.md#the-mount).
+to 790 and wrote at 590, where 4ceb03b had 650 to 870 and 830. **The target is missed**: see [the results](#the-manuals-figures-until-060).
 
 ## Roofline
 
@@ -65,3 +65,34 @@ A cached buffer is immutable, so a small write now copies its block of 64 KiB.
   With a 2 ms round trip, a target delay of 4 ms raised the write of 102 MiB from 259–283 to 341–381 MiB/s. Other users would pay for it in latency.
 - Not built: sending from a second thread, which would let a heavy user use more than its loop's share; and filling the page cache with
   `FUSE_NOTIFY_STORE` from the reply threads, which would relieve the reader, but holds no page lock that an invalidation could wait for.
+
+## The manual's figures until 0.6.0
+
+These figures are of cd88634 with the change of c0335eb, from alternating runs on the idle machine, with servers on four CPUs and clients on six.
+Cells show the median and the range.
+
+Serial changes make at most one call and one sync for each system call that must be durable. Their bound is the time on the FUSE floor,
+plus those syncs (0.2 ms each) and round trips. The target of 1.2 times the bound is missed without delay, except by git. Three runs:
+
+| Program | For each file: durable system calls / calls / syncs | b58497d: calls / syncs | Time over the bound | b58497d | With 2 ms | b58497d |
+|---|---|---|---|---|---|---|
+| tar | 3.0 / 2.1 / 2.1 | 2.1 / 2.1 | 1.21 (1.12–1.49) | 1.15 (1.10–1.19) | 1.11 (1.11–1.12) | 1.14 (1.13–1.18) |
+| git | 4.5 / 4.5 / 4.5 | 5.6 / 4.9 | 1.02 (1.00–1.08) | 1.13 (1.10–1.41) | 1.06 (1.03–1.73) | 1.08 (1.04–1.25) |
+| rsync | 6.1 / 6.1 / 6.1 | 7.1 / 6.4 | 1.26 (1.25–1.38) | 1.34 (1.29–1.42) | 1.07 (1.07–1.07) | 1.19 (1.13–1.42) |
+| `rm -rf` | 2.4 / 2.4 / 2.4 | 2.4 / 2.4 | 1.51 (1.18–1.53) | 1.42 (1.41–1.57) | 1.04 (0.99–1.05) | 1.14 (1.10–1.17) |
+
+One stream, in MiB/s, from six runs, or three with delay:
+
+| Transfer | Now | b58497d | 0.1.0 |
+|---|---|---|---|
+| `file get` of 1 GiB | 971 (729–1,217) | 800 (652–1,231) | 931 (721–1,353) |
+| Reading 1 GiB through a mount | 939 (786–1,104) | 752 (662–1,032) | 733 (622–1,137) |
+| Writing it | 630 (485–897) | 775 (581–917) | 699 (633–1,029) |
+| Reading 102 MiB with a 2 ms round trip | 337 (248–348) | 479 (411–562) | 499 (480–505) |
+| Writing it | 223 (217–272) | 396 (390–446) | 409 (396–432) |
+
+In three further runs a mount read at 1.2, 1.5 and 2.0 times the speed of MooseFS. The targets, 1,500 MiB/s and twice MooseFS, are missed:
+the server's loop is busy with the kernel's TCP code and encryption ([profile](stream-copies.md)). Credits slow short, distant transfers.
+
+In the source-tree benchmark, without delay, one phase has a median over 15% slower than 0.1.0's: the sequential write, with
+611 (451–727) against 735 (719–795) MiB/s. In the worst of three runs, `fsync` was also 39% slower, and `rm -rf` 69%.
