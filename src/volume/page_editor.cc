@@ -13,6 +13,9 @@ constexpr size_t kMaxExcessExtentCount = 8;
 // bounds the size of a page's node.
 constexpr uint32_t kMinKeptHoleBytes = kKiB;
 constexpr size_t kMaxChunkRunCount = 8;
+// A transaction that has stored this much leaves further rewrites to later writes. A write of many
+// extents could otherwise exceed the frame in which its commit goes to a standby.
+constexpr uint64_t kMaxBytesBeforeRewrite = 3 * kMiB;
 
 uint32_t get_chunk_begin(uint32_t offset) { return offset / kChunkBytes * kChunkBytes; }
 
@@ -65,7 +68,9 @@ Result<> PageEditor::write(uint32_t offset, std::string_view data, store::Stream
   const uint32_t chunk_begin = get_chunk_begin(offset);
   Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
   splice_extents(chunk, offset, new_extent.get_end(), {new_extent});
-  if (is_fragmented(changes_, chunk, data.size())) {
+  const bool may_rewrite =
+      changes_.is_received() || changes_.get_batch().get_stored_bytes() < kMaxBytesBeforeRewrite;
+  if (may_rewrite && is_fragmented(changes_, chunk, data.size())) {
     TRY_ASSIGN(const bool is_rewritten, rewrite_chunk(chunk, new_extent, data, stream));
     if (is_rewritten) return {};
   }

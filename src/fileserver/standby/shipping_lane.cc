@@ -134,7 +134,7 @@ Task<> ShippingLane::ship_batch() {
   size_t byte_count = 0;
   for (; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
     Shipment& shipment = *batch.emplace_back(queue_.front())->shipment;
-    auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes);
+    auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes - byte_count);
     shipment.sent_sequence = first_sequence + commits.size() - 1;
     pb::ShipCommits::Run& run = *request.add_runs();
     run.set_volume_id(std::to_underlying(shipment.volume));
