@@ -19,6 +19,7 @@ does the same beside running connections whenever the header's two copies differ
 
 A transaction cannot read file data, so the server recognizes an index by its holder: the lease, an exclusive lock on byte 120, a shared one on byte 128, none outside those, and a size that is a multiple of 32 KiB.
 Another program with exactly that state would lose one byte of a file whose mapped stores are being lost anyway.
+Since 0.7.0 the server also [reads the index's version](bugs/delegation-clears-byte-of-other-file.md).
 
 With `synchronous` below `FULL`, the frames may still be in the mount's queue. SQLite documents that loss for a power cut.
 

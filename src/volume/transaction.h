@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "proto/file.pb.h"
 #include "volume/reader.h"
 
@@ -83,6 +85,8 @@ class Transaction {
 
   // Whether any byte of the range lies within the file and outside its holes.
   Result<bool> has_data(InodeId inode, uint64_t offset, uint64_t length);
+  // Fails for bytes that this transaction has written. Leaves `data` unchanged in holes.
+  Result<> read_file(InodeId inode, uint64_t offset, std::span<char> data);
   Result<> write_file(InodeId inode, uint64_t offset, std::string_view data);
   Result<> punch_hole(InodeId inode, uint64_t offset, uint64_t length);
   Result<> allocate_range(const pb::AllocateRange::Request& request);

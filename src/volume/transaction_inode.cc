@@ -102,6 +102,15 @@ Result<bool> Transaction::has_data(InodeId inode, uint64_t offset, uint64_t leng
   return data_offset < size && data_offset - offset < length;
 }
 
+Result<> Transaction::read_file(InodeId inode, uint64_t offset, std::span<char> data) {
+  TRY_ASSIGN(const InodePtr file, changes_.get_regular_file(inode));
+  TRY_ASSIGN(const BlobReads reads, plan_file_read(changes_, file, offset, data));
+  const bool may_block = changes_.get_read_mode() == ReadMode::kBlocking;
+  return execute_reads(
+      changes_.get_state().get_store().get_blob_reader(), reads,
+      may_block ? store::CachePolicy::kTentative : store::CachePolicy::kMemoryOnly);
+}
+
 Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_view data) {
   if (data.size() > kMaxIoBytes) {
     return make_error(ErrorCode::kTooLarge, "the write has {} bytes; the limit is {}", data.size(),

@@ -9,21 +9,24 @@ import sqlite3
 import struct
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
+from support.known_issues import check_known_issue
+from support.mappings import load_bytes, map_file
 from support.mount import expect_errno, requires_shared_mappings, start_blocked_call, try_lock
 
 FLOCK_FORMAT = "hhqqi4x"
 
 
-def obtain_delegation(file):
+def obtain_delegation(file, offset=1000):
     """A mount requests it with the file's second lock."""
     for _ in range(2):
-        fcntl.lockf(file, fcntl.LOCK_EX, 1, 1000)
-        fcntl.lockf(file, fcntl.LOCK_UN, 1, 1000)
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
+        fcntl.lockf(file, fcntl.LOCK_UN, 1, offset)
 
 
 def set_description_lock(file, lock_type, offset, length, command=fcntl.F_OFD_SETLK):
@@ -182,6 +185,35 @@ def test_local_locks_survive_the_lease_of_a_mapping(paths):
             os.fsync(other)
             assert os.pread(other.fileno(), 3, 0) == b"ned"
             assert find_conflict(other) == (fcntl.F_WRLCK, 0, 10)
+
+
+@requires_shared_mappings
+def test_file_that_only_resembles_a_sqlite_index_is_not_changed(cell, start_mount):
+    """It has the size of an index, and its delegation begins with SQLite's connection lock."""
+    volume, contents = cell.create_volume(), b"x" * (32 << 10)
+    cell.write_file(f"{volume}:/file", contents)
+    frozen, survivor = (start_mount(cell, volume) for _ in range(2))
+    with map_file(frozen.path / "file") as (descriptor, mapping):
+        load_bytes(mapping, 0, 1)
+        obtain_delegation(descriptor, offset=128)
+        with frozen.freeze(), open(survivor.path / "file", "r+b") as successor:
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            assert successor.read() == contents
+
+
+@pytest.mark.known_issue("a mount without a token cannot return a delegation", is_race=True)
+def test_logout_without_a_lock_delays_no_other_machine(cell, start_mount):
+    token_file = create_user(cell, "leaving")
+    volume = cell.create_volume("--owner", "leaving")
+    leaving, staying = start_mount(cell, volume, token_file=token_file), start_mount(cell, volume)
+    with (open(leaving.path / "file", "w+b") as idler, open(staying.path / "file", "r+b") as other,
+          ThreadPoolExecutor() as executor):
+        obtain_delegation(idler)
+        cell.run("logout", token_file=token_file)
+        wait_until(lambda: not os.access(leaving.path, os.R_OK))
+        acquisition = executor.submit(fcntl.lockf, other, fcntl.LOCK_EX)
+        with check_known_issue():
+            assert wait([acquisition], timeout=10).done
 
 
 def test_repeated_mode_and_owner_of_a_new_file_cost_no_call(own_cell, start_mount):

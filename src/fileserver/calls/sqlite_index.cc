@@ -1,5 +1,8 @@
 #include "fileserver/calls/sqlite_index.h"
 
+#include <array>
+#include <bit>
+
 #include "fileserver/calls/lock_record.h"
 
 namespace cellfs::fileserver {
@@ -7,6 +10,7 @@ namespace {
 
 // From https://sqlite.org/walformat.html.
 constexpr uint64_t kIndexBlockBytes = 32 * kKiB;
+constexpr uint32_t kIndexVersion = 3007000;  // At offset 0, in the byte order of its machine.
 constexpr uint64_t kIsInitializedOffset = 12;
 constexpr uint64_t kWriteLockOffset = 120;       // The first byte that SQLite locks.
 constexpr uint64_t kConnectionLockOffset = 128;  // The last one.
@@ -45,6 +49,11 @@ Result<> invalidate_sqlite_index(MutationContext& context, InodeId file) {
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
   const uint64_t size = inode->attributes().size();
   if (size == 0 || size % kIndexBlockBytes != 0) return {};
+  // Another program's locks can look like SQLite's.
+  std::array<char, sizeof(uint32_t)> header{};
+  TRY(context.transaction.read_file(file, 0, header));
+  const auto version = std::bit_cast<uint32_t>(header);
+  if (version != kIndexVersion && std::byteswap(version) != kIndexVersion) return {};
   context.effects.changes.Add()->set_inode(std::to_underlying(file));
   return context.transaction.write_file(file, kIsInitializedOffset, std::string_view("\0", 1));
 }

@@ -11,7 +11,7 @@ namespace cellfs::fileserver {
 // The session that has the lease in `record`, if its other locks may be those of a SQLite writer.
 std::optional<SessionKey> find_sqlite_writer(const pb::LockRecord& record);
 
-// Call it when that session loses its locks on `file`. Does nothing if the size is no index's.
+// Call it when that session loses its locks on `file`. Does nothing unless it is an index.
 Result<> invalidate_sqlite_index(MutationContext& context, InodeId file);
 
 }  // namespace cellfs::fileserver
