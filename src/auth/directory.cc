@@ -157,8 +157,10 @@ Result<Identity> Directory::resolve_claims(const pb::TokenClaims& claims) const 
       extended_claims.clear_roles();
     }
   }
-  const std::vector<PrincipalId> groups = list_groups(claims.user());
+  std::vector<PrincipalId> groups = list_groups(claims.user());
   for (const auto& [group, role] : kRolesByGroup) {
+    // A batch system's staff can read a job token, and a role could issue tokens without its limit.
+    if (!claims.job_name().empty()) std::erase(groups, group);
     if (std::ranges::binary_search(groups, group)) extended_claims.add_roles(role);
   }
   Identity identity = make_identity(extended_claims);

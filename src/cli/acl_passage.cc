@@ -15,6 +15,7 @@ struct Ancestor {
   Directory directory;
   auth::AclEntries acl;
   InodeId child;                         // On the path to the shared directory.
+  bool is_administered;                  // By the caller.
   auth::AclEntries effective_acl = acl;  // With the shares that reach it.
 };
 
@@ -22,6 +23,17 @@ using Ancestors = std::span<const Ancestor>;  // From the root down.
 
 bool allows_passage(const auth::AclEntries& acl, PrincipalId principal) {
   return (auth::get_granted_rights(acl, principal) & auth::kTraverseRight) != 0;
+}
+
+// Whether `principal` passes without the share or the right t of a group that includes it, which
+// `cellfs unshare` of that group would remove.
+bool has_independent_passage(auth::AclEntries acl, PrincipalId principal) {
+  for (auth::AclEntry& entry : acl) {
+    if (entry.principal != principal &&
+        (auth::is_share(entry) || entry.rights == auth::kTraverseRight))
+      entry.rights = 0;
+  }
+  return allows_passage(acl, principal);
 }
 
 // Finds the entries that have no effect only because an ancestor stops a user, who would pass it
@@ -164,7 +176,7 @@ Task<Result<std::vector<Ancestor>>> list_ancestors(FileContext& context, Directo
     }
     if (child != InodeId{}) {
       CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, directory));
-      ancestors.insert(ancestors.begin(), {directory, auth::get_acl_entries(acl), child});
+      ancestors.insert(ancestors.begin(), {directory, auth::get_acl_entries(acl), child, (status.rights & auth::kAdministerRight) != 0});
     }
     child = status.get_inode();
     if (child == kRootInode) break;
@@ -206,7 +218,9 @@ Task<Result<AclChanges>> plan_passage(FileContext& context, Directory directory,
   for (size_t count = ancestors.size(); count > 0; --count) {
     CO_TRY(co_await check.check_ancestor(Ancestors(ancestors).first(count)));
     const Ancestor& ancestor = ancestors[count - 1];
-    if (allows_passage(ancestor.acl, principal)) continue;
+    if (ancestor.is_administered ? has_independent_passage(ancestor.acl, principal)
+                                 : allows_passage(ancestor.acl, principal))
+      continue;
     auth::AclEntry passage{principal, auth::kTraverseRight};
     for (const auth::AclEntry& entry : ancestor.acl) {
       // Without l, the entry's other rights stay without effect.

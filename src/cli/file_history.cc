@@ -34,6 +34,15 @@ std::optional<std::string> choose_name(const pb::Snapshot& snapshot) {
   return chosen;
 }
 
+// A trailing slash names the link's target.
+Task<bool> is_symlink(FileContext& context, const std::string& argument) {
+  if (argument.ends_with('/')) co_return false;
+  const auto entry = co_await context.resolve_entry(argument);
+  if (!entry) co_return false;
+  const auto status = co_await get_entry_status(context.client, *entry, context.options);
+  co_return status && status->attributes.type() == pb::FILE_TYPE_SYMLINK;
+}
+
 // Whether one of `inodes` is `top` or below it. `visited` has the directories that are not.
 Task<Result<bool>> is_any_within(FileContext& context, const Status& top,
                                  std::vector<uint64_t> inodes, std::set<uint64_t>& visited) {
@@ -142,8 +151,11 @@ Task<Result<FileHistory>> FileHistory::open(FileContext& context, std::string ar
 Task<Result<>> FileHistory::resolve_argument() {
   const Result<Status> existing = co_await context_.resolve_path(argument_);
   if (existing && existing->attributes.type() == pb::FILE_TYPE_DIRECTORY) {
-    directory_ = get_address(*existing);
-    co_return {};
+    const bool names_symlink = co_await is_symlink(context_, argument_);
+    if (!names_symlink) {
+      directory_ = get_address(*existing);
+      co_return {};
+    }
   }
   CO_TRY_ASSIGN(CellPath path, co_await context_.parse_path(argument_));
   if (existing && path.path.empty()) {  // Only the mount could resolve it.

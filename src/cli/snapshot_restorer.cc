@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "auth/acl_operations.h"
+#include "auth/shares.h"
 #include "base/file_types.h"
 #include "cli/file_history.h"
 #include "proto/access.pb.h"
@@ -49,8 +50,13 @@ Task<Result<std::optional<pb::Acl>>> find_restricted_acl(FileContext& context, c
     if (!entry.is_negative && (entry.rights & auth::kAdministerRight) != 0)
       administrators.push_back(entry);
   }
-  const pb::Acl acl =
+  pb::Acl acl =
       auth::merge_acl(auth::intersect_acls(inherited, former), auth::make_acl(administrators));
+  // The intersection can drop the entry with `i` and no `r` that kept shares out of a drop box.
+  if (auth::blocks_share(auth::get_acl_entries(former), auth::kAnyUserGroup)) {
+    const auth::AclEntries any_share = {{auth::kAnyUserGroup, auth::kReadRight | auth::kShareRight}};
+    acl = auth::merge_acl(acl, auth::make_acl(auth::list_missing_barriers(auth::get_acl_entries(acl), any_share, {})));
+  }
   if (auth::is_acl_subset(inherited, acl, auth::kEveryRight)) co_return std::nullopt;
   co_return acl;
 }

@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -11,6 +12,7 @@ from support.cell import wait_until
 from support.colleagues import can_read, create_colleagues
 from support.monitoring import fetch_metrics
 from support.volumes import create_pair, show_volume, wait_for_standby, write_continuously
+from support.wall_clock import restart_with_clock_offset
 
 MIB = 1 << 20
 
@@ -104,6 +106,26 @@ def test_snapshots_survive_a_failover_a_move_and_a_restore(start_cell, tmp_path)
     for row in cell.run_json("file", "versions", path):
         cell.run("file", "restore", path, f"{volume}:/{row['size']}", "--snapshot", row["snapshot"])
     assert [cell.read_file(f"{volume}:/{size}") for size in (1, 2, 3)] == [b"1", b"22", b"333"]
+
+
+def test_clock_that_steps_back_replaces_no_snapshot(start_cell):
+    cell = start_cell(location_servers=1)
+    shorten_interval(cell, "file-0")
+    volume = cell.create_volume()
+
+    def read_snapshot_ids():
+        return {row["name"]: row["id"] for row in cell.run_json("volume", "list-snapshots", volume)}
+
+    with write_continuously(cell, f"{volume}:/log"):
+        wait_until(read_snapshot_ids)
+        start_time_s = time.time()
+        wait_until(lambda: len(read_snapshot_ids()) >= 5)
+        former_ids = read_snapshot_ids()
+        restart_with_clock_offset(cell, "file-0", round(start_time_s - time.time()) - 1)
+        wait_until(lambda: cell.run("volume", "list-snapshots", volume, status=None).returncode == 0)
+        last_id = max(read_snapshot_ids().values())
+        wait_until(lambda: max(read_snapshot_ids().values()) >= last_id + 3)
+    assert former_ids.items() <= read_snapshot_ids().items()
 
 
 @contextlib.contextmanager

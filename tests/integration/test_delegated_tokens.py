@@ -132,6 +132,18 @@ def test_job_tokens_end_with_the_account(cell, user, verb):
     assert verb in get_error(cell, token, "login", "--renew")
 
 
+def test_job_token_has_no_role(cell, user, tmp_path):
+    login_token = issue_token(cell, user)
+    earlier_token = issue_job_token(cell, login_token, "earlier")
+    cell.run("group", "add", "system:administrators", user)
+    wait_until(lambda: "administrator" in cell.run_json("whoami", token_file=login_token)["roles"])
+    foreign_volume = cell.create_volume()
+    for token in earlier_token, issue_job_token(cell, login_token, "later"):
+        assert "denied" in get_error(cell, token, "user", "token", user, "--output", tmp_path / "t")
+        assert "denied" in get_error(cell, token, "file", "mkdir", f"{foreign_volume}:/new")
+        assert is_accepted(cell, user, token)
+
+
 @pytest.fixture
 def gateway_token(cell, user):
     return create_user(cell, f"{user}.gateway", "--gateway")

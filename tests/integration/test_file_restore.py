@@ -11,6 +11,7 @@ import pytest
 
 from support.cell import wait_until
 from support.colleagues import can_read, create_colleagues, list_acl
+from support.known_issues import check_known_issue
 from support.mount import run_program
 from support.volumes import list_snapshot_names
 
@@ -204,3 +205,86 @@ def test_restore_reopens_nothing(users, home):
     ben.run("file", "rm", "user.ada:/paper/open/text")
     ben.run("file", "restore", "user.ada:/paper/open/text")
     assert (home / "paper/open/text").read_text() == "text"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_restore_does_not_reopen_what_has_left_a_share(users, home, is_deleted):
+    ada, ben = users
+    for name in "salary", "letters/offer", "closed/review", "open/text", "open/moved":
+        ada.write_file(f"user.ada:/work/paper/{name}", b"text")
+    paper = home / "work/paper"
+    ada.run("share", paper, "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    for name in "salary", "letters":
+        (paper / name).rename(home / name)
+    (paper / "open/moved").rename(paper / "moved")
+    ada.run("unshare", paper / "closed", "ben")
+    for name in "closed", "open":
+        shutil.rmtree(paper / name)
+    if is_deleted:
+        (home / "salary").unlink()
+        shutil.rmtree(home / "letters")
+
+    ada.run("file", "restore", paper)
+    names = ["salary", "letters/offer", "closed/review", "open/text", "open/moved"]
+    assert [(paper / name).read_text() for name in names] == ["text"] * 5
+    assert [name for name in names if can_read(ben, f"user.ada:/work/paper/{name}")] == [
+        "open/text", "open/moved"]
+
+
+def test_restored_drop_box_stays_closed_to_a_share(users, home):
+    ada, ben = users
+    ada.write_file("user.ada:/course/inbox/answer", b"text")
+    ada.write_file("user.ada:/course/notes/first", b"text")
+    ada.run("acl", "set", home / "course/inbox", "ben", "li")
+    ada.run("share", home / "course", "ben", "read")
+    assert not can_read(ben, "user.ada:/course/inbox/answer")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    for name in "inbox", "notes":
+        shutil.rmtree(home / "course" / name)
+    ada.run("file", "restore", home / "course")
+    assert can_read(ben, "user.ada:/course/notes/first")
+    assert not can_read(ben, "user.ada:/course/inbox/answer")
+
+
+def test_file_from_a_private_trash_keeps_its_mode(users, home):
+    ada, _ = users
+    (home / "script").write_text("text")
+    (home / "script").chmod(0o755)
+    ada.run("volume", "snapshot", "user.ada", "old")
+    (home / "trash").mkdir(mode=0o700)
+    (home / "script").rename(home / "trash/script")
+    ada.run("file", "restore", home / "script")
+    assert (home / "script").stat().st_mode & 0o777 == 0o755
+
+
+def test_restore_of_a_symlink_leaves_its_target_alone(users, home):
+    ada, _ = users
+    for name in "first", "second":
+        ada.write_file(f"user.ada:/{name}/text", b"old")
+    link = home / "current"
+    link.symlink_to("first")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    link.unlink()
+    link.symlink_to("second")
+    (home / "second/text").write_text("newer")
+    ada.run("file", "restore", link, "--overwrite")
+    assert (os.readlink(link), (home / "second/text").read_text()) == ("first", "newer")
+    (home / "first/text").unlink()
+    ada.run("file", "restore", f"{link}/")
+    assert (home / "first/text").read_text() == "old"
+
+
+@pytest.mark.known_issue("a restore merges into a directory whatever its predecessor's access was")
+def test_restore_into_a_recreated_directory_reopens_nothing(users, home):
+    ada, ben = users
+    ada.write_file("user.ada:/paper/keys/key", b"text")
+    (home / "paper/keys").chmod(0o700)
+    ada.run("share", home / "paper", "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    shutil.rmtree(home / "paper/keys")
+    ada.run("file", "mkdir", "user.ada:/paper/keys")
+    ada.run("file", "restore", home / "paper")
+    is_open = can_read(ben, "user.ada:/paper/keys/key")
+    with check_known_issue():
+        assert not is_open

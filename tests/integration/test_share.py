@@ -6,6 +6,7 @@ import pytest
 
 from support.cell import wait_until
 from support.colleagues import can_read, create_colleagues, list_acl
+from support.known_issues import check_known_issue
 
 PAPER = "user.ada:/work/paper"
 
@@ -205,3 +206,43 @@ def test_bad_arguments_change_nothing(users):
     assert b"administers" in ada.run("unshare", PAPER, "ada", status=1).stderr
     rows = ada.run_json("acl", "show", "--recursive", "user.ada:/")
     assert {row["principal"] for row in rows} == {"ada"}
+
+
+@pytest.mark.parametrize("path, group", [("public_html", "system:anyuser"),
+                                         ("work", "system:authuser")])
+def test_unshare_with_everyone_keeps_later_shares(users, path, group):
+    ada, ben, cleo = users
+    original_acl = list_acl(ada, "user.ada:/")
+    ada.run("file", "mkdir", "user.ada:/public_html")
+    ada.run("share", f"user.ada:/{path}", group, "read")
+    ada.run("share", PAPER, "ben", "write")
+    ada.run("unshare", f"user.ada:/{path}", group)
+    assert [can_read(user, f"{PAPER}/figures/plot") for user in (ben, cleo)] == [True, False]
+    ada.run("unshare", PAPER, "ben")
+    assert list_acl(ada, "user.ada:/") == original_acl
+
+
+def test_colleague_does_not_learn_the_names_of_snapshots(cell, users, start_mount):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "before-resignation")
+    [version] = ben.run_json("file", "versions", f"{PAPER}/figures/plot")
+    name = version["snapshot"]
+    assert "resignation" not in name
+    assert [row["name"] for row in ben.run_json("volume", "list-snapshots", "user.ada")] == [name]
+    old_files = start_mount(cell, "user.ada", token_file=ben.token).path / "OldFiles"
+    assert os.listdir(old_files) == [name]
+    assert is_readable(old_files / name / "work/paper/figures/plot")
+    ben.run("file", "restore", f"{PAPER}/figures/plot", "user.ben:/plot", "--snapshot", name)
+    assert ada.run_json("file", "versions", PAPER)[0]["snapshot"] == "before-resignation"
+
+
+@pytest.mark.known_issue("the right t on a volume's root suffices for GetVolumeInfo")
+def test_colleague_does_not_learn_the_usage_of_the_home(users):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "read")
+    before = ben.run("quota", "--summary", "--json", PAPER, status=None).stdout
+    ada.write_file("user.ada:/work/letters/reply", b"reply")
+    after = ben.run("quota", "--summary", "--json", PAPER, status=None).stdout
+    with check_known_issue():
+        assert after == before

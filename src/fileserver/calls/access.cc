@@ -59,7 +59,8 @@ bool is_path_subset(const volume::AclPath& path, const volume::AclPath& other_pa
   });
 }
 
-// Whether a file certainly gives nobody more access in `directory` than in `other`.
+}  // namespace
+
 Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, InodeId other) {
   TRY_ASSIGN(volume::AclPath path, source.get_acl_path(directory));
   TRY_ASSIGN(const volume::AclPath other_path, source.get_acl_path(other));
@@ -74,8 +75,6 @@ Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, Inode
   return is_path_subset(path, other_path) &&
          auth::is_acl_subset(acl, other_path.front().acl, auth::kAllRights);
 }
-
-}  // namespace
 
 Result<Rights> AccessChecker::get_rights(const Inode& inode) {
   const Rights role_rights = get_role_rights(identity_);

@@ -70,6 +70,9 @@ class AccessChecker {
   auth::AclEntries memoized_shares_;  // What that directory passes to its subdirectories.
 };
 
+// Whether a file certainly gives nobody more access in `directory` than in `other`.
+Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, InodeId other);
+
 using volume::get_inode_id;
 using volume::is_directory;
 

@@ -1,6 +1,7 @@
 #include "fileserver/calls/reads.h"
 
 #include "base/busy_error.h"
+#include "base/snapshot_labels.h"
 #include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/listing_cursor.h"
@@ -18,6 +19,16 @@ constexpr size_t kMaxChangeCount = 16'384;
 
 constexpr Duration kMaxLockWait = 30s;
 constexpr size_t kMaxRequestedStatusCount = 1024;
+
+// For a caller who only passes through the root. No owner can choose a name with '@'.
+void hide_owner_names(pb::GetVolumeInfo::Reply& reply) {
+  for (pb::Snapshot& snapshot : *reply.mutable_snapshots()) {
+    for (std::string& label : *snapshot.mutable_labels()) {
+      if (label.starts_with(kOwnerLabelPrefix))
+        label = fmt::format("{}snapshot@{}", kOwnerLabelPrefix, snapshot.id());
+    }
+  }
+}
 constexpr size_t kMaxHoldCount = 16'384;
 
 // Refuses a list that is too long, and moves a long one off the event loop.
@@ -344,6 +355,10 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
     if (!snapshot.labels().empty()) *reply.add_snapshots() = snapshot;
   }
+  if (context.call.get_identity().has_role(pb::ROLE_OPERATOR)) return {};
+  TRY_ASSIGN(const InodePtr root, context.get_reader().get_inode(kRootInode));
+  TRY_ASSIGN(const Rights rights, context.access.get_rights(*root));
+  if ((rights & auth::kLookupRight) == 0) hide_owner_names(reply);
   return {};
 }
 

@@ -142,6 +142,9 @@ Task<bool> HourlySnapshots::commit_plan(VolumeId volume, HourlyPlan plan, int64_
       [&](volume::Transaction& transaction) -> Result<> {
         for (const std::string& label : plan.expired_labels) transaction.remove_label(label);
         if (!plan.takes_snapshot) return {};
+        // After the clock has stepped back, an interval starts at the same second again.
+        while (volume::find_snapshot(transaction.get_metadata(), make_hourly_label(time_ns)))
+          time_ns += std::nano::den;
         TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
         return transaction.set_label(make_hourly_label(time_ns), SnapshotId{pin->id()});
       });
