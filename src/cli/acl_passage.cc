@@ -176,7 +176,8 @@ Task<Result<std::vector<Ancestor>>> list_ancestors(FileContext& context, Directo
     }
     if (child != InodeId{}) {
       CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, directory));
-      ancestors.insert(ancestors.begin(), {directory, auth::get_acl_entries(acl), child, (status.rights & auth::kAdministerRight) != 0});
+      ancestors.insert(ancestors.begin(), {directory, auth::get_acl_entries(acl), child,
+                                           (status.rights & auth::kAdministerRight) != 0});
     }
     child = status.get_inode();
     if (child == kRootInode) break;

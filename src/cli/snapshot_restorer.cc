@@ -54,8 +54,10 @@ Task<Result<std::optional<pb::Acl>>> find_restricted_acl(FileContext& context, c
       auth::merge_acl(auth::intersect_acls(inherited, former), auth::make_acl(administrators));
   // The intersection can drop the entry with `i` and no `r` that kept shares out of a drop box.
   if (auth::blocks_share(auth::get_acl_entries(former), auth::kAnyUserGroup)) {
-    const auth::AclEntries any_share = {{auth::kAnyUserGroup, auth::kReadRight | auth::kShareRight}};
-    acl = auth::merge_acl(acl, auth::make_acl(auth::list_missing_barriers(auth::get_acl_entries(acl), any_share, {})));
+    const auth::AclEntries any_share = {
+        {auth::kAnyUserGroup, auth::kReadRight | auth::kShareRight}};
+    acl = auth::merge_acl(acl, auth::make_acl(auth::list_missing_barriers(
+                                   auth::get_acl_entries(acl), any_share, {})));
   }
   if (auth::is_acl_subset(inherited, acl, auth::kEveryRight)) co_return std::nullopt;
   co_return acl;

@@ -36,7 +36,8 @@ class SnapshotRestorer {
     bool is_in_new_directory = false;
   };
 
-  // Those that were closed, or moved to a more restricted directory, since the snapshot get a private mode.
+  // Those that were closed, or moved to a more restricted directory, since the snapshot get a
+  // private mode.
   Task<Result<>> keep_private_modes(std::vector<Item>& items);
   Task<Result<>> restore_items(std::vector<Item> items);
   Task<Result<>> restore_item(Item item);
