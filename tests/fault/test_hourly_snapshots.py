@@ -122,7 +122,7 @@ def test_clock_that_steps_back_replaces_no_snapshot(start_cell):
         wait_until(lambda: len(read_snapshot_ids()) >= 5)
         former_ids = read_snapshot_ids()
         restart_with_clock_offset(cell, "file-0", round(start_time_s - time.time()) - 1)
-        wait_until(lambda: cell.run("volume", "list-snapshots", volume, status=None).returncode == 0)
+        wait_until(lambda: not cell.run("volume", "list-snapshots", volume, status=None).returncode)
         last_id = max(read_snapshot_ids().values())
         wait_until(lambda: max(read_snapshot_ids().values()) >= last_id + 3)
     assert former_ids.items() <= read_snapshot_ids().items()
