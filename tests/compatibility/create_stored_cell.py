@@ -19,7 +19,7 @@ from pathlib import Path
 
 from support.cell import REPOSITORY_ROOT, run_cellfs, wait_until
 from support.deployment import run_nodes
-from support.mount import Mount
+from support.mount import Mount, try_lock
 from support.stored_cell import (CACHED_VOLUMES, FILE_SERVERS, NODES, describe_cell, describe_tree,
                                  get_cache_options, get_cache_token_path, mount_volume,
                                  prepare_cell)
@@ -45,6 +45,7 @@ ADMINISTRATION_COMMANDS = """
     volume set {0}.software --quota 2G --file-quota 900 --owner {0}-owner --add-maintainer {0}-staff
     file mkdir {0}.software:/shared
     acl set {0}.software:/shared {0}-staff write
+    share {0}.software:/shared {0}-revoked read
     volume add-replica {0}.software file-0 file-1
     volume release {0}.software
     volume snapshot {0}.software first
@@ -172,6 +173,9 @@ def abandon_lock_and_orphan(cell):
                    for name in ("locked", "orphan")]
     fcntl.flock(descriptors[0], fcntl.LOCK_EX)
     fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
+    # Another mount's attempt ends the delegation, so that the server stores both locks.
+    with mount_volume(cell, "held") as root, open(root / "locked", "r+b") as file:
+        assert not try_lock(file)
     (mount.path / "orphan").unlink()
     mount.process.kill()
     mount.process.wait()
