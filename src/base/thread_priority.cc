@@ -1,6 +1,5 @@
 #include "base/thread_priority.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,29 +11,15 @@ namespace cellfs {
 namespace {
 
 // By ThreadPriority.
-constexpr std::array kNiceValues = {-10, -10, -5, 5, 13};
-
-// A sanitizer's locks spin, and a real-time thread would keep their holder off its CPU.
-constexpr bool kHasSpinLocks = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
-
-void set_real_time(bool is_real_time) {
-  if (kHasSpinLocks) return;
-  const sched_param parameters{.sched_priority = is_real_time ? 1 : 0};
-  // Without privilege, a thread may not clear this flag again.
-  sched_setscheduler(0, (is_real_time ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK,
-                     &parameters);
-}
+constexpr std::array kNiceValues = {-10, -5, 5, 13};
 
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
-  const auto previous = std::exchange(current_thread_priority, priority);
-  if (previous == priority) return;
-  if (previous == ThreadPriority::kRealTime) set_real_time(false);
+  if (std::exchange(current_thread_priority, priority) == priority) return;
   // With the default slice, a loop waits up to 3 ms for each thread that has taken its CPU.
-  set_time_slice(priority <= ThreadPriority::kHigh ? 100us : 300us);
+  set_time_slice(priority == ThreadPriority::kHigh ? 100us : 300us);
   setpriority(PRIO_PROCESS, gettid(), kNiceValues.at(std::to_underlying(priority)));
-  if (priority == ThreadPriority::kRealTime) set_real_time(true);
 }
 
 void set_time_slice(Duration duration) {

@@ -9,9 +9,6 @@
 namespace cellfs {
 
 enum class ThreadPriority {
-  // Never waits for a loop, so it is only for a thread that computes briefly between waits. Without
-  // CAP_SYS_NICE or RLIMIT_RTPRIO, it equals kHigh.
-  kRealTime,
   // Preempts a loop when it wakes. It needs CAP_SYS_NICE or RLIMIT_NICE to have its full effect.
   kHigh,
   // A pinned loop, which cannot leave a CPU that a periodic scan takes. It needs the same

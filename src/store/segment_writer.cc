@@ -125,15 +125,12 @@ void SegmentWriter::advance_segment() {
 
 void SegmentWriter::run() {
   set_thread_name(options_.thread_name);
-  const bool is_log = get_stream(options_.first_frame.segment) == Stream::kLog;
+  set_thread_priority(ThreadPriority::kHigh);
   Result<> status;
   PollWindow poll_window;
   bool needs_confirmation = false;
   TimePoint light_commit_time;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
-    // The kernel's worker for a flush preempts this thread, and a loop could then keep the CPU
-    // until the next tick. See journal/mutation-cost.md.
-    set_thread_priority(is_log ? ThreadPriority::kRealTime : ThreadPriority::kHigh);
     const int64_t commit_count = std::ssize(frame->commits);
     const int64_t light_count = std::ranges::count(frame->commits, false, &PendingCommit::is_heavy);
     const TimePoint start_time = write_start_time_ = Clock::now();
@@ -164,8 +161,6 @@ void SegmentWriter::run() {
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));
     if (commit_count != 1 || !closed_frames_.empty()) continue;
     lock.unlock();
-    if (Clock::now() >= commit_poll_end_time.load()) continue;
-    set_thread_priority(ThreadPriority::kHigh);  // A real-time thread would not yield to the loop.
     poll_window.extend_until(commit_poll_end_time);
     while (!is_flush_requested_ && poll_window.continue_polling(Clock::now())) {
     }
