@@ -126,6 +126,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Background work that stalls nobody](background-stalls.md)
 - [Patches in the log](log-patches.md)
 - [The cost of a mutation](mutation-cost.md)
+  - Alternatives: [larger-write-windows](alternatives/larger-write-windows.patch)
 - [The large server](large-server.md)
 - [Moves between the disks of one server, and what a faulty disk costs the others](moves-between-disks.md)
 - [What a move and a fill cost](transfer-cost.md)

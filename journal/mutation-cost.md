@@ -102,3 +102,9 @@ The volumes' workers, idle before, then used 0.2 cores. `*` marks a contended ho
 - **The tenfold amplification of small commits** is a block of padding and a block of zeros for each frame, so it vanishes under load: at 80,000 a second, 295 MB/s of data took 525 MB/s of writes, with the cleaner's.
   Reusing segment files would save the zeros and the metadata writes of a sync, but changes what recovery finds after the last frame.
 - A larger window for light writes alone changed nothing at 100,000 offered (90,400 against 92,400), nor did spacing the syncs of an unsaturated server (90,200).
+
+## The larger windows were withdrawn
+
+A comparison with 0.6.0 on the quiet machine showed that `many_heavy_users` had become worse: other users' mutations had a p99 of 109 and 111 ms without the real-time priority, against 19, 20 and 124.
+Their reads had not changed, and 110 ms is about two timeouts of the disk's queue, so we suspected the two changes to the windows. Only a simulation had spoken for them, and `mutation_capacity` had also fallen after them,
+from 80,000 at a p99 of 26 ms to 76,000 at 705. They are now [a patch](alternatives/larger-write-windows.patch). The row for `heavy_writers` above was measured with them.

@@ -8,24 +8,8 @@ namespace {
 
 // Requests that the device never sees still take turns.
 constexpr int64_t kMinCostBytes = 512;
-constexpr int kPromptDeviceWindowFactor = 4;
 
 }  // namespace
-
-// The windows bound the device's queue, but a write also occupies them while it waits for a CPU,
-// before and after its sync. They are therefore larger while the device itself is prompt.
-bool DiskScheduler::Queue::has_room(const InFlight& in_flight, TimePoint now,
-                                    double window_bytes) const {
-  const int factor = now < device_time + kDiskWindowDuration ? kPromptDeviceWindowFactor : 1;
-  return in_flight.request_count < factor * max_request_count &&
-         in_flight.byte_count < std::min<double>(factor * window_bytes, kMaxDiskWindowBytes);
-}
-
-void DiskScheduler::record_device_write(TimePoint start_time, int64_t byte_count, TimePoint now) {
-  Queue& queue = get_queue(DiskDirection::kWrite);
-  queue.device_time = start_time;
-  queue.rate.record_latency(start_time, byte_count, now);
-}
 
 bool DiskScheduler::submit_request(Request& request, TimePoint expiry_time, TimePoint now) {
   Queue& queue = get_queue(request.demand_.direction);
@@ -36,7 +20,7 @@ bool DiskScheduler::submit_request(Request& request, TimePoint expiry_time, Time
 
   request.account_ = &get_account(queue, request.demand_.account);
   if (request.demand_.mirror != 0) request.mirror_ = &mirrors_[request.demand_.mirror];
-  if (!can_start_as_light(queue, request, now)) {
+  if (!can_start_as_light(queue, request)) {
     const bool is_first = !queue.requests.has_next();
     queue.requests.push(request.account_->flow, request, expiry_time);
     if (!is_first || get_next_start_time(queue, now) > now) {
@@ -56,8 +40,7 @@ void DiskScheduler::finish_request(Request& request, int64_t byte_count, TimePoi
   if (request.mirror_ == nullptr || request.is_light_) return;
   Mirror& mirror = *request.mirror_;
   const int64_t cost = get_window_cost(queue, request);
-  // A smaller window would not shorten the waits for this server's own disk and CPUs.
-  mirror.window.record_confirmation(cost, now - request.transfer_end_time_,
+  mirror.window.record_confirmation(cost, now - request.start_time_,
                                     mirror.heavy.byte_count + cost);
   // Not for each request, because hundreds of accounts may wait.
   if (4 * mirror.heavy.byte_count > 3 * mirror.window.get_size()) return;
@@ -70,7 +53,6 @@ void DiskScheduler::finish_request(Request& request, int64_t byte_count, TimePoi
 
 void DiskScheduler::finish_transfer(Request& request, int64_t byte_count, TimePoint now) {
   request.is_transferred_ = true;
-  request.transfer_end_time_ = now;
   Queue& queue = get_queue(request.demand_.direction);
   const bool is_device_read = request.demand_.direction == DiskDirection::kRead && byte_count > 0;
   const int64_t cost = byte_count + (is_device_read ? kDiskReadCostBytes : 0);
@@ -138,14 +120,14 @@ DiskScheduler::Account& DiskScheduler::get_account(Queue& queue, DiskAccountId i
   return *account;
 }
 
-bool DiskScheduler::can_start_as_light(const Queue& queue, const Request& request, TimePoint now) {
+bool DiskScheduler::can_start_as_light(const Queue& queue, const Request& request) {
   const Account& account = *request.account_;
   return request.demand_.account >= 0 && !request.demand_.is_heavy &&
          queue.requests.is_light(account.flow) &&
          account.flow.get_entry_count() == (request.is_queued() ? 1 : 0) &&
          account.in_flight.request_count < kMaxLightUserRequestCount &&
-         account.in_flight.byte_count < kDiskBurstBytes && queue.has_room(queue.light, now) &&
-         (request.mirror_ == nullptr || queue.has_room(request.mirror_->light, now));
+         account.in_flight.byte_count < kDiskBurstBytes && queue.has_room(queue.light) &&
+         (request.mirror_ == nullptr || queue.has_room(request.mirror_->light));
 }
 
 int64_t DiskScheduler::get_window_cost(const Queue& queue, const Request& request) {
@@ -164,12 +146,11 @@ void DiskScheduler::add_to_account_and_mirror(Queue& queue, const Request& reque
     (request.is_light_ ? mirror->light : mirror->heavy).add_requests(count, cost);
 }
 
-void DiskScheduler::suspend_for_full_mirrors(Queue& queue, TimePoint now) {
+void DiskScheduler::suspend_for_full_mirrors(Queue& queue) {
   while (queue.requests.has_next()) {
     const auto& request = static_cast<const Request&>(queue.requests.peek_next());
     Mirror* mirror = request.mirror_;
-    if (mirror == nullptr || mirror->has_heavy_room() || can_start_as_light(queue, request, now))
-      return;
+    if (mirror == nullptr || mirror->has_heavy_room() || can_start_as_light(queue, request)) return;
     if (std::exchange(request.account_->awaited_mirror, mirror) != mirror)
       mirror->suspended_accounts.push_back(request.account_);
     queue.requests.set_suspended(request.account_->flow, true);
@@ -205,21 +186,21 @@ void DiskScheduler::record_user(const Request& request, TimePoint now) {
 }
 
 TimePoint DiskScheduler::get_next_start_time(Queue& queue, TimePoint now) const {
-  suspend_for_full_mirrors(queue, now);
+  suspend_for_full_mirrors(queue);
   if (!queue.requests.has_next()) return TimePoint::max();
   const auto& request = static_cast<const Request&>(queue.requests.peek_next());
-  if (can_start_as_light(queue, request, now)) return now;
+  if (can_start_as_light(queue, request)) return now;
   const bool is_paced = has_other_light_user(request.demand_.account, now);
   const double window_bytes =
       is_paced ? queue.rate.get_bytes_per_second() * to_seconds(kDiskWindowDuration)
                : kMaxDiskWindowBytes;
-  if (!queue.has_room(queue.heavy, now, window_bytes)) return TimePoint::max();
+  if (!queue.has_room(queue.heavy, window_bytes)) return TimePoint::max();
   return is_paced ? queue.next_paced_time : now;
 }
 
 void DiskScheduler::start_request(Queue& queue, Request& request, TimePoint now) {
   const DiskDemand& demand = request.demand_;
-  request.is_light_ = can_start_as_light(queue, request, now);
+  request.is_light_ = can_start_as_light(queue, request);
   request.is_paced_ = !request.is_light_ && has_other_light_user(demand.account, now);
   request.estimated_cost_ =
       request.is_light_ ? demand.byte_count : demand.byte_count * request.account_->cost_ratio;

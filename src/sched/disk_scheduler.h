@@ -36,7 +36,6 @@ class DiskScheduler {
     Account* account_ = nullptr;
     Mirror* mirror_ = nullptr;
     TimePoint start_time_;
-    TimePoint transfer_end_time_;
     int64_t estimated_cost_ = 0;
     bool is_light_ = false;
     bool is_paced_ = false;
@@ -50,7 +49,9 @@ class DiskScheduler {
   // Optional, before finish_request: only the mirror delays `request` from now on.
   void finish_transfer(Request& request, int64_t byte_count, TimePoint now);
   // For each write and sync of the device. The requests that share it also wait for other things.
-  void record_device_write(TimePoint start_time, int64_t byte_count, TimePoint now);
+  void record_device_write(TimePoint start_time, int64_t byte_count, TimePoint now) {
+    get_queue(DiskDirection::kWrite).rate.record_latency(start_time, byte_count, now);
+  }
   // For a transfer that had no request. It delays the account's next one.
   void charge_transfer(const DiskDemand& transfer, TimePoint now);
 
@@ -110,8 +111,9 @@ class DiskScheduler {
           rate(evidence) {}
 
     bool is_idle() const { return light.request_count + heavy.request_count == 0; }
-    bool has_room(const InFlight& in_flight, TimePoint now,
-                  double window_bytes = kMaxDiskWindowBytes) const;
+    bool has_room(const InFlight& in_flight, double window_bytes = kMaxDiskWindowBytes) const {
+      return in_flight.request_count < max_request_count && in_flight.byte_count < window_bytes;
+    }
     bool is_stuck(TimePoint now) const {
       return !is_idle() && now > progress_time + kStuckDiskTimeout;
     }
@@ -127,7 +129,6 @@ class DiskScheduler {
     TimePoint next_paced_time;
     TimePoint update_time;
     TimePoint progress_time;  // When a transfer last finished, or the queue was last idle.
-    TimePoint device_time = TimePoint::min();  // The start of the last write that has ended.
   };
 
   struct LightUser {
@@ -137,11 +138,11 @@ class DiskScheduler {
 
   Queue& get_queue(DiskDirection direction) { return queues_[std::to_underlying(direction)]; }
   static Account& get_account(Queue& queue, DiskAccountId id);
-  static bool can_start_as_light(const Queue& queue, const Request& request, TimePoint now);
+  static bool can_start_as_light(const Queue& queue, const Request& request);
   static int64_t get_window_cost(const Queue& queue, const Request& request);
   static void add_to_disk(Queue& queue, const Request& request, int count);
   static void add_to_account_and_mirror(Queue& queue, const Request& request, int count);
-  static void suspend_for_full_mirrors(Queue& queue, TimePoint now);
+  static void suspend_for_full_mirrors(Queue& queue);
   static void add_paced_cost(Queue& queue, int64_t cost, TimePoint now);
   bool has_other_light_user(DiskAccountId account, TimePoint now) const;
   void record_user(const Request& request, TimePoint now);

@@ -24,8 +24,6 @@ struct DiskModel {
   Duration pause_duration{};
   // One request in 300 waits this long for a CPU.
   Duration preemption_duration{};
-  // Each write waits this long for its loop after the device has finished it.
-  Duration completion_delay{};
 };
 
 class DiskSimulation {
@@ -148,15 +146,10 @@ class DiskSimulation {
     events_.emplace(schedule_transfer(part) + request->cpu_wait, [this, request] {
       if (request->transfer.direction == DiskDirection::kWrite)
         scheduler_.record_device_write(request->start_time, request->transfer.byte_count, now_);
-      if (disk.completion_delay == 0s) return finish_transfer(request);
-      events_.emplace(now_ + disk.completion_delay, [this, request] { finish_transfer(request); });
+      scheduler_.finish_transfer(*request, request->transfer.byte_count, now_);
+      if (request->transfer.mirror == 0) return finish(*request);
+      events_.emplace(schedule_confirmation(*request), [this, request] { finish(*request); });
     });
-  }
-
-  void finish_transfer(const std::shared_ptr<Request>& request) {
-    scheduler_.finish_transfer(*request, request->transfer.byte_count, now_);
-    if (request->transfer.mirror == 0) return finish(*request);
-    events_.emplace(schedule_confirmation(*request), [this, request] { finish(*request); });
   }
 
   void finish(Request& request) {

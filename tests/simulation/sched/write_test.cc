@@ -98,20 +98,6 @@ TEST(WriteTest, PausesOfAFastDiskDoNotLowerItsRate) {
   EXPECT_GT(measure_writers(simulation, 8, 20s).mb_per_s, 0.7 * 1000);
 }
 
-TEST(WriteTest, WaitsForTheCpuShrinkNeitherTheRateNorTheMirrorWindow) {
-  for (const MirrorId mirror : {MirrorId{0}, kMirror}) {
-    DiskModel disk = kFastDisk;
-    disk.completion_delay = 30ms;
-    DiskSimulation simulation(disk);
-    simulation.mirror_bytes_per_second[kMirror] = 1e9;
-    simulation.add_light_users(kLightWritesPerSecond, kWrite, mirror);
-    add_writers(simulation, 100, 4 * kKiB, mirror);
-    simulation.run_for(5s);
-    // The 1,600 outstanding writes allow 200 MB/s.
-    EXPECT_GT(measure_writers(simulation, 100, 2s).mb_per_s, 150) << "mirror " << mirror;
-  }
-}
-
 TEST(WriteTest, PacingStartsAtTheRateThatTheDiskHasTaken) {
   DiskSimulation simulation(kFastDisk);
   add_writers(simulation, 8, kMiB, 0);
