@@ -55,6 +55,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The cost of a call after the correctness work](call-cost.md)
   - Alternatives: [openssl-records](alternatives/openssl-records.patch)
 - [Where a call's microseconds go](call-budget.md)
+- [The handshakes' share near capacity, and the last comparison with 0.6.0](handshake-share.md)
+  - Alternatives: [fixed-handshake-share](alternatives/fixed-handshake-share.patch)
 
 ## Read-only copies and large cells
 
