@@ -108,3 +108,5 @@ The volumes' workers, idle before, then used 0.2 cores. `*` marks a contended ho
 A comparison with 0.6.0 on the quiet machine showed that `many_heavy_users` had become worse: other users' mutations had a p99 of 109 and 111 ms without the real-time priority, against 19, 20 and 124.
 Their reads had not changed, and 110 ms is about two timeouts of the disk's queue, so we suspected the two changes to the windows. Only a simulation had spoken for them, and `mutation_capacity` had also fallen after them,
 from 80,000 at a p99 of 26 ms to 76,000 at 705. They are now [a patch](alternatives/larger-write-windows.patch). The row for `heavy_writers` above was measured with them.
+
+**That guess was wrong for `many_heavy_users`:** [a later series](handshake-share.md), which ended after the withdrawal, showed no effect of the windows there. They stay out until a measurement shows a gain.
