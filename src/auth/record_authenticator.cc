@@ -62,7 +62,7 @@ void RecordAuthenticator::add_macs(pb::FollowPrincipals::Reply& reply) const {
 }
 
 void RecordAuthenticator::remove_invalid_records(const pb::Freshness& database,
-                                                 pb::ReturnPrincipals::Request& request) const {
+                                                 pb::RecoverPrincipals::Request& request) const {
   const auto verify_record = [&](auto& record) {
     const std::string mac = std::exchange(*record.mutable_mac(), {});
     // A record from a member of 0.4 has only its fields.

@@ -28,7 +28,7 @@ class RecordAuthenticator {
   // Removes the records whose MAC is invalid for `database`, and replaces the others by the
   // contents that their MAC covers.
   void remove_invalid_records(const pb::Freshness& database,
-                              pb::ReturnPrincipals::Request& request) const;
+                              pb::RecoverPrincipals::Request& request) const;
 
   // The concatenation of the MACs, in the order of the secrets.
   std::string compute_mac(const pb::Freshness& database, std::string_view type_name,

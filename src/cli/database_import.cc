@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/names.h"
-#include "cli/cell_survey.h"
+#include "cli/cell_status.h"
 #include "location_client/identity_calls.h"
 #include "maintenance/export_update.h"
 #include "maintenance/partitions.h"
@@ -41,8 +41,9 @@ Result<> check_named_servers(const Context& context, const Tool& tool,
 
 // A volume or its standby can have moved to any file server after the export.
 Task<Result<>> check_all_servers(Context& context, const Tool& tool) {
-  CO_TRY_ASSIGN(const CellSurvey survey, co_await survey_cell(context, tool.get_deadline(5s)));
-  for (const auto& [name, node] : survey.nodes) {
+  CO_TRY_ASSIGN(const CellStatus cell_status,
+                co_await collect_cell_status(context, tool.get_deadline(5s)));
+  for (const auto& [name, node] : cell_status.nodes) {
     const bool is_other_kind =
         std::ranges::count(context.config.cell.location_servers, name, &Endpoint::name) > 0 ||
         (node.state == "running" && !node.has_server_answered);
@@ -54,8 +55,8 @@ Task<Result<>> check_all_servers(Context& context, const Tool& tool) {
 
 // Whether any exported store has survived, but no server lists some volume's read-write copy.
 // That volume's own store may have been drained and replaced.
-bool has_departed_volume(const Tool& tool, const pb::DatabaseExport& database,
-                         const CopyListing& listing) {
+bool has_moved_volume(const Tool& tool, const pb::DatabaseExport& database,
+                      const CopyListing& listing) {
   std::set<uint64_t> listed_ids;
   for (const ServerCopy& survivor : listing.copies) {
     if (!survivor.copy.is_standby()) listed_ids.insert(survivor.copy.volume_id());
@@ -93,7 +94,7 @@ Task<Result<>> erase_known_copies(Context& context, Tool& tool, CopyListing& lis
 Task<Result<>> import_updated_database(Context& context, Tool& tool, pb::DatabaseExport database) {
   CO_TRY(check_named_servers(context, tool, database));
   CopyListing listing = co_await list_stored_copies(tool);
-  const bool has_moved = has_departed_volume(tool, database, listing);
+  const bool has_moved = has_moved_volume(tool, database, listing);
   CO_TRY(co_await erase_known_copies(context, tool, listing));
   const auto uncertain_names = apply_surviving_copies(database, listing.copies);
   if (has_moved || !uncertain_names.empty()) CO_TRY(co_await check_all_servers(context, tool));

@@ -1,7 +1,7 @@
 // `cellfs server`: one server's control channel and supervisor.
 #include <nlohmann/json.hpp>
 
-#include "cli/cell_survey.h"
+#include "cli/cell_status.h"
 #include "cli/output.h"
 #include "supervisor/node_status.h"
 
@@ -102,14 +102,14 @@ class ControlServer : public ServerCommand {
 
 // Location members first, because an upgrade requires that. The sync site is their last, so that
 // there is only one election.
-std::vector<std::string> list_restart_order(const CellSurvey& survey) {
+std::vector<std::string> list_restart_order(const CellStatus& cell_status) {
   std::vector<std::string> names;
-  for (const auto& [name, node] : survey.nodes) {
+  for (const auto& [name, node] : cell_status.nodes) {
     if (node.has_server_answered) names.push_back(name);
   }
   std::ranges::sort(names, {}, [&](const std::string& name) {
-    return std::tuple(std::ranges::count(survey.location_members, name) == 0,
-                      survey.nodes.at(name).status.is_sync_site(), name);
+    return std::tuple(std::ranges::count(cell_status.location_members, name) == 0,
+                      cell_status.nodes.at(name).status.is_sync_site(), name);
   });
   return names;
 }
@@ -132,14 +132,14 @@ class RestartServer : public ControlServer<pb::SERVER_ACTION_RESTART> {
 
   Task<Result<>> restart_all(Context& context) {
     CO_TRY_ASSIGN(
-        const CellSurvey survey,
+        const CellStatus cell_status,
         co_await wait_for_protection(context, std::min(context.get_deadline(kUnlimitedTimeout),
                                                        Clock::now() + kInitialProtectionTimeout)));
-    if (const Result<> checked = survey.check_protection(); !checked) {
+    if (const Result<> checked = cell_status.check_protection(); !checked) {
       co_return make_error(ErrorCode::kUnavailable, "restarted nothing: {}; see `cellfs status`",
                            checked.error().message);
     }
-    const std::vector<std::string> names = list_restart_order(survey);
+    const std::vector<std::string> names = list_restart_order(cell_status);
     Json rows = Json::array();
     Result<> result;
     for (ProgressBar bar("restarting"); result && rows.size() < names.size();) {
@@ -164,10 +164,10 @@ class RestartServer : public ControlServer<pb::SERVER_ACTION_RESTART> {
       return context.get_deadline(Clock::now() - context.start_time + timeout);
     };
     CO_TRY(co_await control_server(context, get_deadline(kActionTimeout)));
-    CO_TRY_ASSIGN(CellSurvey survey,
+    CO_TRY_ASSIGN(CellStatus cell_status,
                   co_await wait_for_protection(context, get_deadline(kRestartProtectionTimeout)));
-    CO_TRY(survey.check_protection());
-    co_return survey.nodes[node_].status.version();
+    CO_TRY(cell_status.check_protection());
+    co_return cell_status.nodes[node_].status.version();
   }
 
   bool restarts_all_ = false;

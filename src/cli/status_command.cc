@@ -6,7 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/units.h"
-#include "cli/cell_survey.h"
+#include "cli/cell_status.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
 #include "supervisor/backup_coverage.h"
@@ -19,7 +19,7 @@ constexpr Duration kMaxJobIdleTime = 30s;
 constexpr size_t kMaxRowCount = 15;
 constexpr size_t kMaxNameCount = 4;
 
-Json describe_node(const SurveyedNode& node) {
+Json describe_node(const NodeStatus& node) {
   const pb::ServerStatus& status = node.status;
   const pb::RecentLoad& load = node.supervisor.load();
   const auto get_count = [&](const char* name) {
@@ -41,37 +41,38 @@ Json describe_node(const SurveyedNode& node) {
           {"version", node.has_server_answered ? Json(status.version()) : Json()}};
 }
 
-Json describe_quorum(const CellSurvey& survey) {
+Json describe_quorum(const CellStatus& cell_status) {
   Json sync_site;
   size_t ready_count = 0;
-  for (const auto& [name, node] : survey.nodes) {
-    if (node.status.is_sync_site() && survey.majority) sync_site = name;
-    if (node.status.is_ready()) ready_count += std::ranges::count(survey.location_members, name);
+  for (const auto& [name, node] : cell_status.nodes) {
+    if (node.status.is_sync_site() && cell_status.majority) sync_site = name;
+    if (node.status.is_ready())
+      ready_count += std::ranges::count(cell_status.location_members, name);
   }
-  return {{"has_majority", survey.majority.has_value()},
+  return {{"has_majority", cell_status.majority.has_value()},
           {"sync_site", sync_site},
           {"ready_count", ready_count},
-          {"member_count", survey.location_members.size()}};
+          {"member_count", cell_status.location_members.size()}};
 }
 
-Json describe_volumes(const CellSurvey& survey) {
+Json describe_volumes(const CellStatus& cell_status) {
   Json counts;
   for (const char* state : {"online", "offline", "needs_repair"}) {
     uint64_t count = 0;
-    for (const auto& [name, node] : survey.nodes) count += count_volumes(node.status, state);
+    for (const auto& [name, node] : cell_status.nodes) count += count_volumes(node.status, state);
     counts[state] = count;
   }
   return counts;
 }
 
 // The number of running jobs of each kind. Null if no location server answers.
-Json describe_jobs(const CellSurvey& survey) {
-  if (!survey.jobs) return {};
+Json describe_jobs(const CellStatus& cell_status) {
+  if (!cell_status.jobs) return {};
   std::map<std::string, size_t> counts;
-  for (const pb::VolumeEntry& volume : survey.jobs->volumes()) {
+  for (const pb::VolumeEntry& volume : cell_status.jobs->volumes()) {
     ++counts[shorten_enum_name(pb::JobKind_Name(volume.job().kind()))];
   }
-  return {{"counts", counts}, {"is_complete", survey.jobs->is_complete()}};
+  return {{"counts", counts}, {"is_complete", cell_status.jobs->is_complete()}};
 }
 
 Json describe_nightly_run(const std::string& name, const pb::NightlyStatus& nightly) {
@@ -115,10 +116,10 @@ void add_stalled_jobs(const pb::ListJobs::Reply& jobs, const auto& add_problem) 
               "see `cellfs job list`");
 }
 
-void add_uncovered_volumes(const CellSurvey& survey, const auto& add_problem) {
+void add_uncovered_volumes(const CellStatus& cell_status, const auto& add_problem) {
   std::vector<pb::NightlyReport> reports;
-  reports.reserve(survey.nodes.size());
-  for (const auto& [name, node] : survey.nodes)
+  reports.reserve(cell_status.nodes.size());
+  for (const auto& [name, node] : cell_status.nodes)
     reports.push_back(node.supervisor.nightly().report());
   for (const pb::ShardCoverage& shard : supervisor::find_uncovered_shards(reports)) {
     const bool has_more = std::cmp_greater(shard.omitted_count(), shard.omitted_volumes_size());
@@ -135,7 +136,7 @@ void add_uncovered_volumes(const CellSurvey& survey, const auto& add_problem) {
 }
 
 // A problem that several nodes report appears once.
-Json describe_problems(const CellSurvey& survey) {
+Json describe_problems(const CellStatus& cell_status) {
   Json problems = Json::array();
   const auto find_or_add = [&](const std::string& description, const std::string& remedy) -> Json& {
     for (Json& problem : problems) {
@@ -144,17 +145,17 @@ Json describe_problems(const CellSurvey& survey) {
     return problems.emplace_back(
         Json{{"nodes", Json::array()}, {"description", description}, {"remedy", remedy}});
   };
-  if (!survey.majority) {
-    find_or_add("the location database accepts no changes: " + survey.majority.error().message,
+  if (!cell_status.majority) {
+    find_or_add("the location database accepts no changes: " + cell_status.majority.error().message,
                 "start or reconnect a majority of the location servers; if their machine room is "
                 "gone for good, run `cellfs zone retire ZONE`");
-  } else if (survey.lacks_root_volume) {
+  } else if (cell_status.lacks_root_volume) {
     find_or_add("there is no root volume",
                 "start a new cell's first file server, or run `cellfs volume create root.cell`");
   }
-  if (survey.jobs) add_stalled_jobs(*survey.jobs, find_or_add);
-  add_uncovered_volumes(survey, find_or_add);
-  for (const auto& [name, node] : survey.nodes) {
+  if (cell_status.jobs) add_stalled_jobs(*cell_status.jobs, find_or_add);
+  add_uncovered_volumes(cell_status, find_or_add);
+  for (const auto& [name, node] : cell_status.nodes) {
     for (const pb::Problem& problem : node.status.problems()) {
       find_or_add(problem.description(), problem.remedy())["nodes"].push_back(name);
     }
@@ -167,20 +168,20 @@ Json describe_problems(const CellSurvey& survey) {
   return problems;
 }
 
-Json describe_cell(const std::string& cell_name, const CellSurvey& survey) {
-  const Json problems = describe_problems(survey);
+Json describe_cell(const std::string& cell_name, const CellStatus& cell_status) {
+  const Json problems = describe_problems(cell_status);
   Json cell = {{"cell", cell_name},
-               {"is_healthy", survey.is_ready() && problems.empty()},
-               {"quorum", describe_quorum(survey)},
-               {"volumes", describe_volumes(survey)},
-               {"jobs", describe_jobs(survey)},
+               {"is_healthy", cell_status.is_ready() && problems.empty()},
+               {"quorum", describe_quorum(cell_status)},
+               {"volumes", describe_volumes(cell_status)},
+               {"jobs", describe_jobs(cell_status)},
                {"nodes", Json::array()},
                {"nightly", Json::array()},
                {"offsite_copies", Json::array()},
                {"user_syncs", Json::array()},
                {"problems", problems},
-               {"warnings", list_zone_warnings(survey.zones)}};
-  for (const auto& [name, node] : survey.nodes) {
+               {"warnings", list_zone_warnings(cell_status.zones)}};
+  for (const auto& [name, node] : cell_status.nodes) {
     cell["nodes"].push_back(describe_node(node));
     if (node.supervisor.has_nightly()) {
       cell["nightly"].push_back(describe_nightly_run(name, node.supervisor.nightly()));
@@ -284,12 +285,12 @@ class ShowStatus : public CellCommand {
   }
 
   Task<Result<>> run(Context& context) override {
-    const TimePoint deadline = context.get_deadline(waits_ ? kDefaultWaitTimeout : kSurveyTimeout);
-    const auto collect_survey = waits_ ? wait_for_protection : survey_cell;
-    CO_TRY_ASSIGN(const CellSurvey survey, co_await collect_survey(context, deadline));
-    const Json cell = describe_cell(context.config.cell.name, survey);
+    const TimePoint deadline = context.get_deadline(waits_ ? kDefaultWaitTimeout : kStatusTimeout);
+    const auto collect_status = waits_ ? wait_for_protection : collect_cell_status;
+    CO_TRY_ASSIGN(const CellStatus cell_status, co_await collect_status(context, deadline));
+    const Json cell = describe_cell(context.config.cell.name, cell_status);
     context.options.prints_json ? print_json(cell) : print_cell(cell, shows_all_);
-    co_return waits_ ? survey.check_protection() : Result<>();
+    co_return waits_ ? cell_status.check_protection() : Result<>();
   }
 
   bool shows_all_ = false;

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/retirement.h"
-#include "cli/cell_survey.h"
+#include "cli/cell_status.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
 #include "proto/location_admin.pb.h"
@@ -65,9 +65,10 @@ class RetireZone : public CellCommand {
   Task<Result<>> check_zone_is_silent(Context& context) const {
     const TimePoint silence_end = Clock::now() + kRetirementSilence;
     do {
-      CO_TRY_ASSIGN(auto survey, co_await survey_cell(context, Clock::now() + kSurveyTimeout));
+      CO_TRY_ASSIGN(auto cell_status,
+                    co_await collect_cell_status(context, Clock::now() + kStatusTimeout));
       for (const pb::ServerEntry& node : lost_nodes_) {
-        const std::string& state = survey.nodes[node.name()].state;
+        const std::string& state = cell_status.nodes[node.name()].state;
         if (state.empty() || state == "unreachable" || state == "down") continue;
         co_return make_error(ErrorCode::kConflict,
                              "{} in zone '{}' is {}: stop it, or use `cellfs server drain`",
@@ -87,7 +88,7 @@ class RetireZone : public CellCommand {
         std::cmp_greater_equal(request.lost_members_size(), surviving_members_.size());
     for (const TimePoint deadline = get_step_deadline(context);;) {
       const auto confirmed =
-          co_await context.location.read<pb::ConfirmMajority>({}, Clock::now() + kSurveyTimeout);
+          co_await context.location.read<pb::ConfirmMajority>({}, Clock::now() + kStatusTimeout);
       if (confirmed) co_return {};
       if (Clock::now() >= deadline) {
         co_return make_error(has_effect_ ? ErrorCode::kOutcomeUnknown : ErrorCode::kNoMajority,
@@ -103,7 +104,7 @@ class RetireZone : public CellCommand {
     for (const Endpoint& member : surviving_members_) {
       const auto reply =
           co_await context.open_channel(member)->call_until_admitted<pb::VouchForDisk>(
-              request, Clock::now() + kSurveyTimeout);
+              request, Clock::now() + kStatusTimeout);
       if (reply) continue;
       co_return make_error(reply.error().code,
                            "zone '{}' had the majority, so every other location server must "
@@ -173,9 +174,9 @@ class RetireZone : public CellCommand {
                  entry.job().adopts_copy();
         });
       }
-      CO_TRY_ASSIGN(const auto survey,
-                    co_await survey_cell(context, Clock::now() + kSurveyTimeout));
-      for (const auto& [name, node] : survey.nodes)
+      CO_TRY_ASSIGN(const auto cell_status,
+                    co_await collect_cell_status(context, Clock::now() + kStatusTimeout));
+      for (const auto& [name, node] : cell_status.nodes)
         count += count_volumes(node.status, "awaiting_failover");
       if (count == 0) co_return {};
       if (Clock::now() >= deadline) {

@@ -97,7 +97,7 @@ Task<Result<pb::TokenClaims>> CredentialService::verify_token(const std::string&
   CO_TRY_ASSIGN(const pb::TokenClaims claims, co_await run_on_pool([&] {
                   return authenticator_.get_verifier()->verify_token(token, kind);
                 }));
-  CO_TRY(replica_.get_database().directory.resolve_claims(claims));
+  CO_TRY(state_machine_.get_database().directory.resolve_claims(claims));
   co_return claims;
 }
 
@@ -136,8 +136,8 @@ Task<Reply<pb::IssueJobToken>> CredentialService::serve(rpc::Call& call,
   }
   if (lifetime > limit)
     co_return make_error(ErrorCode::kInvalidArgument, "the lifetime exceeds the renewal limit");
-  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
-  if (get_common_rule_version(replica_.get_database()) < kJobTokenRuleVersion) {
+  CO_TRY(co_await state_machine_.synchronize(call.get_deadline()));
+  if (get_common_rule_version(state_machine_.get_database()) < kJobTokenRuleVersion) {
     co_return make_error(ErrorCode::kUnsupportedVersion,
                          "job tokens need release 0.7.0 on every location server");
   }
@@ -154,13 +154,14 @@ Task<Reply<pb::IssueJobToken>> CredentialService::serve(rpc::Call& call,
 Task<Reply<pb::IssueGatewayToken>> CredentialService::serve(
     rpc::Call& call, pb::IssueGatewayToken::Request request) {
   CO_TRY(validate_user_name(request.user()));
-  if (!replica_.get_database().directory.find_by_name(request.user()))
-    std::ignore = co_await replica_.synchronize(call.get_deadline());
+  if (!state_machine_.get_database().directory.find_by_name(request.user()))
+    std::ignore = co_await state_machine_.synchronize(call.get_deadline());
   CO_TRY_ASSIGN(pb::TokenClaims claims,
-                replica_.get_database().directory.make_claims(request.user()));
+                state_machine_.get_database().directory.make_claims(request.user()));
   *claims.mutable_gateway() = auth::get_revocation_claims(call.get_identity());
   // kUnauthenticated would be taken for a refusal of the gateway's own token.
-  if (const auto identity = replica_.get_database().directory.resolve_claims(claims); !identity)
+  if (const auto identity = state_machine_.get_database().directory.resolve_claims(claims);
+      !identity)
     co_return make_error(ErrorCode::kNotPermitted, "{}", identity.error().message);
   pb::IssueGatewayToken::Reply reply;
   CO_TRY_ASSIGN(*reply.mutable_token(),
@@ -182,10 +183,10 @@ Task<Reply<pb::LogIn>> CredentialService::serve(rpc::Call& call, pb::LogIn::Requ
                                                        call.get_peer()->get_channel_binding());
                 }));
   CO_TRY_ASSIGN(const std::string client_name, get_client_name(cell_, options_, context));
-  std::ignore = co_await replica_.synchronize(call.get_deadline());
+  std::ignore = co_await state_machine_.synchronize(call.get_deadline());
   CO_TRY_ASSIGN(const std::string name,
-                map_client_name(replica_.get_database().directory, client_name));
-  CO_TRY_ASSIGN(pb::TokenClaims claims, replica_.get_database().directory.make_claims(name));
+                map_client_name(state_machine_.get_database().directory, client_name));
+  CO_TRY_ASSIGN(pb::TokenClaims claims, state_machine_.get_database().directory.make_claims(name));
   if (options_.renewal_limit > options_.login_lifetime)
     claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
   pb::LogIn::Reply reply;
@@ -216,8 +217,8 @@ Task<Reply<pb::LogOut>> CredentialService::serve(rpc::Call& call, pb::LogOut::Re
                 }));
   if (!claims.roles().empty())
     co_return make_error(ErrorCode::kNotPermitted, "the token is not from a login");
-  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
-  const pb::Principal* user = replica_.get_database().directory.find_by_id(claims.user());
+  CO_TRY(co_await state_machine_.synchronize(call.get_deadline()));
+  const pb::Principal* user = state_machine_.get_database().directory.find_by_id(claims.user());
   // An expired token is revoked too, because the wall clock may be ahead.
   if (!user || user->name() != claims.name() || auth::is_token_revoked(*user, claims))
     co_return pb::LogOut::Reply{};
@@ -241,7 +242,7 @@ Task<Reply<pb::InviteServer>> CredentialService::serve(rpc::Call& call,
 
 Task<Reply<pb::EnrolServer>> CredentialService::serve(rpc::Call& call,
                                                       pb::EnrolServer::Request request) {
-  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  CO_TRY(co_await state_machine_.synchronize(call.get_deadline()));
   pb::TokenClaims claims;
   if (request.invitation().empty()) {
     CO_TRY_ASSIGN(claims, co_await verify_token(request.token(), auth::TokenKind::kAccess));

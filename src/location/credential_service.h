@@ -7,16 +7,16 @@
 namespace cellfs::location {
 
 // Key files are read for each call, so that a new key needs no restart.
-// Its coroutines run on the replica's loop, and leave files and cryptography to a pool.
+// Its coroutines run on the state machine's loop, and leave files and cryptography to a pool.
 class CredentialService {
  public:
   CredentialService(CellConfig cell, LocationServerConfig options,
-                    const auth::DirectoryAuthenticator& authenticator, Replica& replica,
+                    const auth::DirectoryAuthenticator& authenticator, StateMachine& state_machine,
                     DatabaseService& database_service)
       : cell_(std::move(cell)),
         options_(std::move(options)),
         authenticator_(authenticator),
-        replica_(replica),
+        state_machine_(state_machine),
         database_service_(database_service) {}
 
   // Fails if the signing key cannot be used.
@@ -34,7 +34,7 @@ class CredentialService {
   Task<Reply<pb::ListTokenKeys>> serve(rpc::Call& call, pb::ListTokenKeys::Request request);
 
   auto run_on_pool(auto work) {
-    return cellfs::run_on_pool(replica_.get_loop(), pool_, std::move(work));
+    return cellfs::run_on_pool(state_machine_.get_loop(), pool_, std::move(work));
   }
   Task<Result<std::string>> sign_token(const pb::TokenClaims& claims, Duration lifetime);
   Task<Result<pb::TokenClaims>> verify_token(const std::string& token, auth::TokenKind kind);
@@ -49,7 +49,7 @@ class CredentialService {
   const CellConfig cell_;
   const LocationServerConfig options_;
   const auth::DirectoryAuthenticator& authenticator_;
-  Replica& replica_;
+  StateMachine& state_machine_;
   DatabaseService& database_service_;
   ThreadPool pool_{"credentials", 2};
 };

@@ -85,17 +85,18 @@ void DatabaseService::add_handlers(rpc::Server& server) {
     });
   });
   server.add_handler<pb::ReportLoad>([this](rpc::Call call, pb::ReportLoad::Request report) {
-    replica_.get_loop().post([this, name = call.get_identity().name, report = std::move(report)] {
-      loads_.record_report(name, report, Clock::now());
-    });
+    state_machine_.get_loop().post(
+        [this, name = call.get_identity().name, report = std::move(report)] {
+          loads_.record_report(name, report, Clock::now());
+        });
     call.send_reply(pb::ReportLoad::Reply());
   });
   server.add_handler<pb::ReportPositions>([this](rpc::Call call, const auto& report) {
-    if (!report.has_returned_generation())
+    if (!report.has_recovered_generation())
       return call.send_error(make_old_release_error(call.get_identity()));
     positions_.record_report(call.get_identity().name, report);
     if (consensus_.get_status().disk_state != raft::DiskState::kCurrent) {
-      consensus_.set_known_commit(replica_.read_database([&](const Database& database) {
+      consensus_.set_known_commit(state_machine_.read_database([&](const Database& database) {
         return positions_.find_known_commit(database.counters);
       }));
     }
@@ -120,7 +121,7 @@ void DatabaseService::handle_read(rpc::Call call, Method::Request request) {
 template <typename Method>
 Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Request request) {
   if (requires_linearizable(request)) {
-    CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+    CO_TRY(co_await state_machine_.synchronize(call.get_deadline()));
     if (!call.get_identity().has_role(pb::ROLE_SERVER))
       CO_TRY(co_await rollback_guard_.check_call(call.get_identity(), call.get_deadline()));
   }
@@ -128,19 +129,19 @@ Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Re
     CO_TRY(rollback_guard_.check_follower(request.cell_incarnation(), request.after_index()));
   if constexpr (std::is_same_v<Method, pb::FollowVolumes>) {
     const pb::Freshness& stored = request.last_position();
-    if (stored.database_id() == replica_.get_database().counters.database_id())
+    if (stored.database_id() == state_machine_.get_database().counters.database_id())
       CO_TRY(rollback_guard_.check_follower(stored.cell_incarnation(), stored.applied_index()));
   }
   if constexpr (LongPoll<typename Method::Request>) {
     call.mark_parked();
     const auto is_ready = [&] {
-      return request.max_wait_ms() == 0 || has_event(replica_.get_database(), request);
+      return request.max_wait_ms() == 0 || has_event(state_machine_.get_database(), request);
     };
-    co_await replica_.wait_until(
-        [&] { return is_ready() || replica_.is_isolated(); },
+    co_await state_machine_.wait_until(
+        [&] { return is_ready() || state_machine_.is_isolated(); },
         Clock::now() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxPollDuration));
     // No event can arrive here, so the caller must turn to another member.
-    if (!is_ready() && replica_.is_isolated()) {
+    if (!is_ready() && state_machine_.is_isolated()) {
       co_return make_error(ErrorCode::kNoMajority, "the member reaches no sync site");
     }
   }
@@ -159,11 +160,11 @@ Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Re
 template <typename Method>
 Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
                                           const Method::Request& request) {
-  TRY(replica_.check_is_serving());
-  return replica_.read_database([&](const Database& database) -> Reply<Method> {
+  TRY(state_machine_.check_is_serving());
+  return state_machine_.read_database([&](const Database& database) -> Reply<Method> {
     TRY_ASSIGN(auto reply, answer({database, caller}, request));
     if constexpr (requires { reply.freshness(); }) {
-      replica_.fill_freshness(*reply.mutable_freshness());
+      state_machine_.fill_freshness(*reply.mutable_freshness());
       reply.mutable_freshness()->set_is_linearizable(requires_linearizable(request));
     }
     if constexpr (std::is_same_v<Method, pb::FollowPrincipals>) {
@@ -182,7 +183,7 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
 }
 
 Result<> DatabaseService::admit_call(PrincipalId user, size_t request_bytes) {
-  TRY(replica_.check_is_serving());
+  TRY(state_machine_.check_is_serving());
   size_t& waiting_bytes = waiting_bytes_by_user_[user];
   if (waiting_bytes >= kMaxWaitingBytesPerUser && user != auth::kServerUser) {
     return make_busy_error(20ms, "too many of the user's location calls are waiting");
@@ -209,26 +210,26 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
     CO_TRY(co_await rollback_guard_.prepare_change(caller, deadline));
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
-  command.set_rule_version(choose_rule_version(replica_.get_database()));
+  command.set_rule_version(choose_rule_version(state_machine_.get_database()));
   command.set_role_mask(caller.role_mask);
   command.set_token_key_id(caller.token_key_id);
-  if (replica_.get_database().counters.database_id() == 0)
+  if (state_machine_.get_database().counters.database_id() == 0)
     command.set_new_database_id(generate_random_id());
-  CO_TRY(check_command_limits(replica_.get_database(), caller, command));
-  CO_TRY(check_name_conflicts(replica_.get_database(), command));
+  CO_TRY(check_command_limits(state_machine_.get_database(), caller, command));
+  CO_TRY(check_name_conflicts(state_machine_.get_database(), command));
   for (std::string& name : list_unresponsive_servers()) {
     command.add_unresponsive_servers(std::move(name));
   }
   for (std::string& name : loads_.list_busy_servers(Clock::now())) {
     command.add_busy_servers(std::move(name));
   }
-  co_return co_await replica_.execute(std::move(command), deadline);
+  co_return co_await state_machine_.execute(std::move(command), deadline);
 }
 
 std::vector<std::string> DatabaseService::list_unresponsive_servers() {
   const TimePoint now = Clock::now();
   std::vector<std::string> names;
-  for (const auto& [name, server] : replica_.get_database().servers) {
+  for (const auto& [name, server] : state_machine_.get_database().servers) {
     if (server.kind() == pb::SERVER_KIND_FILE && activity_.is_unresponsive(name, now)) {
       names.push_back(name);
     }
@@ -239,7 +240,8 @@ std::vector<std::string> DatabaseService::list_unresponsive_servers() {
 Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity,
                                           pb::TokenClaims claims) {
   while (true) {
-    co_await replica_.wait_until([this] { return !replica_.is_isolated(); }, TimePoint::max());
+    co_await state_machine_.wait_until([this] { return !state_machine_.is_isolated(); },
+                                       TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
     co_await revoke_former_tokens(identity, claims);
@@ -247,7 +249,7 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
         co_await rollback_guard_.prepare_change(identity, Clock::now() + kPeriodicWorkInterval);
     co_await rollback_guard_.confirm_reporting_servers(identity,
                                                        Clock::now() + kPeriodicWorkInterval);
-    const Database& database = replica_.get_database();
+    const Database& database = state_machine_.get_database();
     // An estimate, because the wall clock can jump. The command carries the exact value.
     const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));
     const bool has_expiring_records = !database.requests.get_records().empty() ||
@@ -257,9 +259,9 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
          database.volumes.find_purgeable(database.counters.elapsed_ns() + idle_time.count()))) {
       pb::Command command;  // Only advances the database's time.
       command.set_rule_version(choose_rule_version(database));
-      co_await replica_.execute(std::move(command), Clock::now());
+      co_await state_machine_.execute(std::move(command), Clock::now());
     }
-    co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
+    co_await state_machine_.get_loop().sleep_for(kPeriodicWorkInterval);
   }
 }
 
@@ -267,7 +269,7 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
 // The member's own token proves a lost enrolment, and stays valid.
 Task<> DatabaseService::revoke_former_tokens(const auth::Identity& identity,
                                              const pb::TokenClaims& claims) {
-  const Database& database = replica_.get_database();
+  const Database& database = state_machine_.get_database();
   while (database.counters.vouch_generation() != 0) {
     const uint32_t stored_epoch = database.directory.get_server_epoch(identity.name);
     if (stored_epoch >= claims.epoch()) break;
@@ -295,10 +297,10 @@ Task<> DatabaseService::publish_addresses(const NodeConfig& node, const auth::Id
   entry.set_zone(node.zone);
   entry.set_token_key_id(identity.token_key_id);
   entry.set_rule_version(kRuleVersion);
-  const Database& database = replica_.get_database();
+  const Database& database = state_machine_.get_database();
   const pb::Freshness position = rollback_guard_.find_seen_position();
   if (has_lost_changes(database.counters, position) &&
-      co_await replica_.synchronize(Clock::now() + kPeriodicWorkInterval) &&
+      co_await state_machine_.synchronize(Clock::now() + kPeriodicWorkInterval) &&
       has_lost_changes(database.counters, position)) {
     log_warning(
         "the database was rolled back from generation {} to {}: proceeding as after a vouch",

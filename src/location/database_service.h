@@ -5,10 +5,10 @@
 #include "location/database/commands.h"
 #include "location/load/load_table.h"
 #include "location/read_budget.h"
-#include "location/replica.h"
 #include "location/reported_positions.h"
 #include "location/rollback_guard.h"
 #include "location/server_statements.h"
+#include "location/state_machine.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::location {
@@ -16,16 +16,16 @@ namespace cellfs::location {
 // For a server whose request shows that it runs a release before 0.4.
 Error make_old_release_error(const auth::Identity& server);
 
-// Its coroutines run on the replica's loop.
+// Its coroutines run on the state machine's loop.
 class DatabaseService {
  public:
-  DatabaseService(Consensus& consensus, Replica& replica, ServerActivity& activity,
+  DatabaseService(Consensus& consensus, StateMachine& state_machine, ServerActivity& activity,
                   auth::RecordAuthenticator record_authenticator, raft::DiskState disk_state)
       : consensus_(consensus),
-        replica_(replica),
+        state_machine_(state_machine),
         activity_(activity),
         record_authenticator_(std::move(record_authenticator)),
-        rollback_guard_(replica, positions_, disk_state) {}
+        rollback_guard_(state_machine, positions_, disk_state) {}
 
   // Adds every read and write except those that CredentialService wraps.
   void add_handlers(rpc::Server& server);
@@ -38,18 +38,18 @@ class DatabaseService {
   template <typename Method>
   Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
                             TimePoint deadline) {
-    if constexpr (std::is_same_v<Method, pb::ReturnPrincipals>) {
+    if constexpr (std::is_same_v<Method, pb::RecoverPrincipals>) {
       pb::Freshness position;
-      replica_.fill_freshness(position);
+      state_machine_.fill_freshness(position);
       record_authenticator_.remove_invalid_records(position, request);
       if (request.principals().empty() && !request.has_token_keys()) co_return {};
     }
     if constexpr (std::is_same_v<Method, pb::ProposeStandbyChanges>) {
       if (auto reply = rollback_guard_.refuse_unconfirmed_takeovers(caller, request))
-        co_return add_entry_macs(replica_.get_database(), *std::move(reply));
+        co_return add_entry_macs(state_machine_.get_database(), *std::move(reply));
     }
     if constexpr (std::is_same_v<Method, pb::RegisterServer>)
-      CO_TRY(check_registration(replica_.get_database(), caller, *request.mutable_server()));
+      CO_TRY(check_registration(state_machine_.get_database(), caller, *request.mutable_server()));
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
     if constexpr (std::is_same_v<Method, pb::ReportProgress>) {
@@ -58,7 +58,7 @@ class DatabaseService {
                                                           deadline));
       }
       request.clear_vouch_generation();
-      discard_forged_entries(replica_.get_database(), record_authenticator_, caller, request);
+      discard_forged_entries(state_machine_.get_database(), record_authenticator_, caller, request);
     }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
@@ -68,14 +68,14 @@ class DatabaseService {
     CO_TRY_ASSIGN(const std::string reply,
                   co_await execute_command(caller, std::move(command), deadline));
     CO_TRY_ASSIGN(auto parsed, rpc::Channel::parse_payload<typename Method::Reply>(reply));
-    co_return add_entry_macs(replica_.get_database(), std::move(parsed));
+    co_return add_entry_macs(state_machine_.get_database(), std::move(parsed));
   }
 
-  // Moves `call` to the replica's loop, and answers it with the result of the coroutine
+  // Moves `call` to the state machine's loop, and answers it with the result of the coroutine
   // serve(call, request). A user's waiting calls are limited in number and size.
   template <typename Request, typename Serve>
   void dispatch_call(rpc::Call call, Request request, Serve serve) {
-    replica_.get_loop().post(
+    state_machine_.get_loop().post(
         [this, call = std::move(call), request = std::move(request), serve]() mutable {
           spawn_task(serve_call(std::move(call), std::move(request), serve));
         });
@@ -125,7 +125,7 @@ class DatabaseService {
   Task<> publish_addresses(const NodeConfig& node, const auth::Identity& identity);
 
   Consensus& consensus_;
-  Replica& replica_;
+  StateMachine& state_machine_;
   ServerActivity& activity_;
   LoadTable loads_;
   ReportedPositions positions_;

@@ -41,16 +41,16 @@ Task<Result<>> expose_loss(rpc::Channel& channel, pb::ServerEntry self, pb::Fres
 }
 
 // The database ignores the records of which it has a later state.
-Task<Result<>> return_principals(rpc::Channel& channel, const Replica& replica,
-                                 const auth::RecordAuthenticator& authenticator) {
+Task<Result<>> recover_principals(rpc::Channel& channel, const StateMachine& state_machine,
+                                  const auth::RecordAuthenticator& authenticator) {
   pb::FollowPrincipals::Request query;
-  query.set_cell_incarnation(replica.get_database().counters.cell_incarnation());
+  query.set_cell_incarnation(state_machine.get_database().counters.cell_incarnation());
   for (bool has_more = true; has_more;) {
-    CO_TRY_ASSIGN(auto page, answer({replica.get_database(), {}}, query));
-    replica.fill_freshness(*page.mutable_freshness());
+    CO_TRY_ASSIGN(auto page, answer({state_machine.get_database(), {}}, query));
+    state_machine.fill_freshness(*page.mutable_freshness());
     authenticator.add_macs(page);
-    for (auto& request : client::make_return_requests(page, /*database=*/{}))
-      CO_TRY(co_await write_at_sync_site<pb::ReturnPrincipals>(channel, std::move(request)));
+    for (auto& request : client::make_recovery_requests(page, /*database=*/{}))
+      CO_TRY(co_await write_at_sync_site<pb::RecoverPrincipals>(channel, std::move(request)));
     query.set_after_index(page.freshness().applied_index());
     has_more = page.has_more();
   }
@@ -75,15 +75,16 @@ Task<Result<>> return_entries(rpc::Channel& channel, const Database& database) {
 }  // namespace
 
 // After a failure, the next process finds the same divergence.
-Task<> repair_divergence(Replica& replica, const DataDirectory& directory, std::string name,
-                         rpc::Credentials credentials, auth::RecordAuthenticator authenticator) {
-  const Endpoint sync_site = co_await replica.await_divergence();
-  rpc::Channel channel(replica.get_loop(), credentials, sync_site, SessionId{0});
-  const Database& database = replica.get_database();
+Task<> repair_divergence(StateMachine& state_machine, const DataDirectory& directory,
+                         std::string name, rpc::Credentials credentials,
+                         auth::RecordAuthenticator authenticator) {
+  const Endpoint sync_site = co_await state_machine.await_divergence();
+  rpc::Channel channel(state_machine.get_loop(), credentials, sync_site, SessionId{0});
+  const Database& database = state_machine.get_database();
   pb::Freshness position;
-  replica.fill_freshness(position);
+  state_machine.fill_freshness(position);
   exit_on_error(co_await expose_loss(channel, database.get_server(name), position));
-  exit_on_error(co_await return_principals(channel, replica, authenticator));
+  exit_on_error(co_await recover_principals(channel, state_machine, authenticator));
   exit_on_error(co_await return_entries(channel, database));
   exit_on_error(directory.rename_files(".diverged"));
   exit_process(make_error(ErrorCode::kStale,

@@ -61,32 +61,32 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   ServerActivity activity;
   Consensus consensus(config, credentials, directory, activity, std::move(state.log),
                       state.database.applied, state.disk_state);
-  Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
-                  state.snapshot_bytes);
-  DatabaseService database_service(consensus, replica, activity,
+  StateMachine state_machine(consensus, directory, credentials, *authenticator,
+                             std::move(state.database), state.snapshot_bytes);
+  DatabaseService database_service(consensus, state_machine, activity,
                                    auth::RecordAuthenticator(record_secrets),
                                    is_new ? raft::DiskState::kCurrent : state.disk_state);
-  CredentialService credential_service(config.cell, settings, *authenticator, replica,
+  CredentialService credential_service(config.cell, settings, *authenticator, state_machine,
                                        database_service);
-  MemberService member_service(config.node.name, credentials, consensus, replica, database_service,
-                               directory);
-  PlannerService planner_service(consensus, replica, database_service, activity, *identity);
+  MemberService member_service(config.node.name, credentials, consensus, state_machine,
+                               database_service, directory);
+  PlannerService planner_service(consensus, state_machine, database_service, activity, *identity);
   rpc::Server server(std::move(options));
   database_service.add_handlers(server);
   member_service.add_handlers(server);
   planner_service.add_handlers(server);
   exit_on_error(credential_service.add_handlers(server));
 
-  replica.start();
-  replica.get_loop().post([&] {
+  state_machine.start();
+  state_machine.get_loop().post([&] {
     spawn_task(database_service.run_periodic_work(config.node, *identity, claims));
-    spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server,
+    spawn_task(create_root_volume(consensus, state_machine, database_service, settings.root_server,
                                   settings.protects_new_cell));
     spawn_task(planner_service.run_rounds());
-    spawn_task(repair_divergence(replica, directory, config.node.name, credentials,
+    spawn_task(repair_divergence(state_machine, directory, config.node.name, credentials,
                                  auth::RecordAuthenticator(record_secrets)));
     spawn_task(control_temporary_replicas(
-        consensus, replica, database_service, *identity,
+        consensus, state_machine, database_service, *identity,
         {settings.max_temporary_replica_count, settings.temporary_replica_idle_timeout}));
   });
   exit_on_error(server.start());

@@ -52,7 +52,7 @@ void MemberService::add_handlers(rpc::Server& server) {
   server.add_handler<pb::DeliverRaftMessages>([this](rpc::Call call, auto request) {
     if (std::ranges::any_of(request.messages(), &pb::RaftMessage::has_recovery_request) &&
         consensus_.get_leader_contact_age() >= kMaxLeaderContactAge) {
-      replica_.get_loop().post([this, name = call.get_identity().name] {
+      state_machine_.get_loop().post([this, name = call.get_identity().name] {
         database_service_.get_rollback_guard().record_recovering_member(name);
       });
     }
@@ -78,7 +78,7 @@ void MemberService::add_handlers(rpc::Server& server) {
   });
   server.add_handler<pb::VouchForDisk>([this](rpc::Call call, const auto& request) {
     if (!request.member().empty()) {
-      return replica_.get_loop().post([this, call = std::move(call), request]() mutable {
+      return state_machine_.get_loop().post([this, call = std::move(call), request]() mutable {
         spawn_task(forward_vouch(std::move(call), request.member()));
       });
     }
@@ -108,7 +108,7 @@ pb::Command MemberService::make_command(const auth::Identity& administrator,
   command.set_user(std::to_underlying(administrator.user));
   command.set_user_name(administrator.name);
   command.set_role_mask(administrator.role_mask);
-  command.set_rule_version(replica_.read_database(choose_rule_version));
+  command.set_rule_version(state_machine_.read_database(choose_rule_version));
   command.set_new_database_id(generate_random_id());
   return command;
 }
@@ -131,7 +131,7 @@ void MemberService::vouch_for_disk(const auth::Identity& administrator) {
   pb::Command command = make_command<pb::SkipLostNumbers>(administrator, {});
   if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
       !is_skip_pending_.exchange(true)) {
-    replica_.get_loop().post([this, administrator, request_id = command.request_id()] {
+    state_machine_.get_loop().post([this, administrator, request_id = command.request_id()] {
       spawn_task(skip_lost_numbers(administrator, request_id));
     });
   }
@@ -140,13 +140,13 @@ void MemberService::vouch_for_disk(const auth::Identity& administrator) {
 
 // A member with an empty disk has no user directory.
 Task<> MemberService::forward_vouch(rpc::Call call, std::string member) {
-  const auto* peer = find_element(replica_.get_database().applied.configuration().members(), member,
-                                  &pb::RaftMember::name);
+  const auto* peer = find_element(state_machine_.get_database().applied.configuration().members(),
+                                  member, &pb::RaftMember::name);
   if (!peer) {
     co_return call.send_error(
         make_error(ErrorCode::kNotFound, "{} knows no member {}", name_, member).error());
   }
-  rpc::Channel channel(replica_.get_loop(), credentials_, {member, peer->address()},
+  rpc::Channel channel(state_machine_.get_loop(), credentials_, {member, peer->address()},
                        SessionId{generate_random_id()});
   pb::ForwardVouch::Request request;
   request.set_user(std::to_underlying(call.get_identity().user));
@@ -163,7 +163,7 @@ Task<> MemberService::skip_lost_numbers(auth::Identity administrator, pb::Reques
   *request.mutable_request_id() = std::move(request_id);
   while (!co_await database_service_.write<pb::SkipLostNumbers>(administrator, request,
                                                                 Clock::now() + kAttemptTimeout)) {
-    co_await replica_.get_loop().sleep_for(kRetryDelay);
+    co_await state_machine_.get_loop().sleep_for(kRetryDelay);
   }
   is_skip_pending_ = false;
 }
@@ -178,15 +178,16 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
   const ConsensusStatus consensus = consensus_.get_status();
   const bool has_leader = consensus_.get_leader_contact_age() < kMaxLeaderContactAge;
   const bool is_current = consensus.disk_state == raft::DiskState::kCurrent;
-  status.set_is_ready(has_leader && is_current && !is_skip_pending_ && replica_.check_is_serving());
+  status.set_is_ready(has_leader && is_current && !is_skip_pending_ &&
+                      state_machine_.check_is_serving());
   status.set_is_sync_site(consensus.role == raft::Role::kLeader && has_leader);
   add_metric(status, "cellfs_location_has_sync_site", has_leader ? 1 : 0);
   add_metric(status, "cellfs_location_sync_site_changes_total", consensus.leader_change_count);
   add_metric(status, "cellfs_location_term", consensus.term);
   add_metric(status, "cellfs_location_commit_index", consensus.commit_index);
   add_metric(status, "cellfs_location_last_index", consensus.last_index);
-  replica_.collect_status(status);
-  replica_.read_database([&](const Database& database) {
+  state_machine_.collect_status(status);
+  state_machine_.read_database([&](const Database& database) {
     add_enrolment_problems(database, status);
     if (consensus.role == raft::Role::kLeader) add_takeover_problems(database, status);
   });

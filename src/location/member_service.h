@@ -9,11 +9,12 @@ namespace cellfs::location {
 class MemberService {
  public:
   MemberService(std::string name, rpc::Credentials credentials, Consensus& consensus,
-                Replica& replica, DatabaseService& database_service, const DataDirectory& directory)
+                StateMachine& state_machine, DatabaseService& database_service,
+                const DataDirectory& directory)
       : name_(std::move(name)),
         credentials_(std::move(credentials)),
         consensus_(consensus),
-        replica_(replica),
+        state_machine_(state_machine),
         database_service_(database_service),
         directory_(directory) {}
 
@@ -33,7 +34,7 @@ class MemberService {
   std::string name_;
   rpc::Credentials credentials_;
   Consensus& consensus_;
-  Replica& replica_;
+  StateMachine& state_machine_;
   DatabaseService& database_service_;
   const DataDirectory& directory_;
   std::atomic<bool> is_skip_pending_ = false;

@@ -49,7 +49,8 @@ Result<> check_batch(const auto& items, const auto& is_taken, const auto& check_
 }
 
 // A volume can change the case of its own name.
-Result<> check_volume_name(const VolumeTable& volumes, const std::string& name, uint64_t own_id) {
+Result<> check_volume_name(const VolumeEntryTable& volumes, const std::string& name,
+                           uint64_t own_id) {
   const pb::VolumeEntry* other = volumes.find_by_name_in_any_case(name);
   if (!other || other->id() == own_id || volumes.find_by_name(name)) return {};
   return make_conflict_error(name, other->name());

@@ -7,8 +7,8 @@
 
 namespace cellfs::location {
 
-// Limits each user's reads to a quarter of the replica's loop, which serves all linearizable reads
-// and changes in FIFO order. No I/O or clock, and not thread-safe.
+// Limits each user's reads to a quarter of the state machine's loop, which serves all linearizable
+// reads and changes in FIFO order. No I/O or clock, and not thread-safe.
 class ReadBudget {
  public:
   bool is_exhausted(PrincipalId user, TimePoint now) const {

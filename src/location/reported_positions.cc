@@ -10,7 +10,7 @@ constexpr Duration kMaxReportAge = 1500ms;
 void ReportedPositions::record_report(const std::string& server,
                                       const pb::ReportPositions::Request& report) {
   const std::scoped_lock lock(mutex_);
-  reports_[server] = {report.last_position(), report.returned_generation(), Clock::now()};
+  reports_[server] = {report.last_position(), report.recovered_generation(), Clock::now()};
   for (const pb::StoreEntry& store : report.stores()) {
     auto& position = store_positions_[store.store_id()];
     position = std::max(position, {store.incarnation(), store.durable_position()});
@@ -66,7 +66,7 @@ pb::Freshness ReportedPositions::find_latest_position(const pb::DatabaseCounters
 bool ReportedPositions::is_return_pending(uint64_t vouch_generation) const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(reports_, [&, now = Clock::now()](const auto& item) {
-    return item.second.returned_generation < vouch_generation &&
+    return item.second.recovered_generation < vouch_generation &&
            now < item.second.time + kMaxReportAge;
   });
 }
@@ -74,7 +74,7 @@ bool ReportedPositions::is_return_pending(uint64_t vouch_generation) const {
 bool ReportedPositions::has_returned(const std::string& server, uint64_t vouch_generation) const {
   const std::scoped_lock lock(mutex_);
   const auto report = reports_.find(server);
-  return report != reports_.end() && report->second.returned_generation >= vouch_generation;
+  return report != reports_.end() && report->second.recovered_generation >= vouch_generation;
 }
 
 }  // namespace cellfs::location

@@ -31,7 +31,7 @@ class ReportedPositions {
  private:
   struct Report {
     pb::Freshness position;
-    uint64_t returned_generation = 0;
+    uint64_t recovered_generation = 0;
     TimePoint time;
   };
 

@@ -12,9 +12,9 @@ constexpr auto kRetryDelay = 50ms;
 
 }  // namespace
 
-RollbackGuard::RollbackGuard(Replica& replica, const ReportedPositions& positions,
+RollbackGuard::RollbackGuard(StateMachine& state_machine, const ReportedPositions& positions,
                              raft::DiskState disk_state)
-    : replica_(replica),
+    : state_machine_(state_machine),
       positions_(positions),
       report_deadline_(disk_state != raft::DiskState::kCurrent ? Clock::now() + kEvidenceWait
                                                                : TimePoint{}),
@@ -25,7 +25,7 @@ RollbackGuard::RollbackGuard(Replica& replica, const ReportedPositions& position
 
 std::vector<std::string> RollbackGuard::list_silent_servers() const {
   std::vector<std::string> names;
-  for (const auto& [name, server] : replica_.get_database().servers) {
+  for (const auto& [name, server] : state_machine_.get_database().servers) {
     const bool is_retired = !server.stores().empty() &&
                             std::ranges::all_of(server.stores(), &pb::StoreEntry::is_retired);
     if (server.kind() == pb::SERVER_KIND_FILE && !is_retired &&
@@ -39,7 +39,7 @@ std::vector<std::string> RollbackGuard::list_silent_servers() const {
 // The only witness of a lost change can then be a server that the database does not list, or a
 // member that is down. A single rollback among intact members loses nothing.
 bool RollbackGuard::may_be_rolled_back_with_others() const {
-  const auto& members = replica_.get_database().applied.configuration().members();
+  const auto& members = state_machine_.get_database().applied.configuration().members();
   return is_disk_unproven_ &&
          (has_seen_recovery_ || std::ranges::count_if(members, &pb::RaftMember::is_voter) == 1);
 }
@@ -50,8 +50,8 @@ bool RollbackGuard::awaits_first_reports() const {
 
 // A silent server counts too: it may have yet to reconnect to a member that has just started.
 bool RollbackGuard::awaits_all_returns() const {
-  const Database& database = replica_.get_database();
-  return Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
+  const Database& database = state_machine_.get_database();
+  return Clock::now() < state_machine_.get_vouch_time() + kMaxReturnDuration &&
          std::ranges::any_of(
              database.servers,
              [&](const auto& item) {
@@ -63,12 +63,12 @@ bool RollbackGuard::awaits_all_returns() const {
 Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint deadline) {
   if (awaits_first_reports())
     co_return make_busy_error(kRetryDelay, "the member is waiting for the file servers' positions");
-  const pb::DatabaseCounters& counters = replica_.get_database().counters;
+  const pb::DatabaseCounters& counters = state_machine_.get_database().counters;
   const pb::Freshness position = find_seen_position();
   // The member may only lag behind the sync site.
-  if (has_lost_changes(counters, position)) CO_TRY(co_await replica_.synchronize(deadline));
+  if (has_lost_changes(counters, position)) CO_TRY(co_await state_machine_.synchronize(deadline));
   const bool awaits_return = !caller.has_role(pb::ROLE_SERVER) &&
-                             Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
+                             Clock::now() < state_machine_.get_vouch_time() + kMaxReturnDuration &&
                              positions_.is_return_pending(counters.vouch_generation());
   if (awaits_return || has_lost_changes(counters, position))
     co_return make_busy_error(kRetryDelay, "file servers are returning lost location changes");
@@ -78,10 +78,10 @@ Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint
 Task<Result<>> RollbackGuard::prepare_change(const auth::Identity& caller, TimePoint deadline) {
   CO_TRY(co_await check_call(caller, deadline));
   if (!needs_precaution_) co_return {};
-  CO_TRY(co_await replica_.synchronize(deadline));  // The log may register further servers.
+  CO_TRY(co_await state_machine_.synchronize(deadline));  // The log may register further servers.
   CO_TRY(co_await check_call(caller, deadline));
   const std::vector<std::string> silent_servers = list_silent_servers();
-  const uint32_t rule_version = choose_rule_version(replica_.get_database());
+  const uint32_t rule_version = choose_rule_version(state_machine_.get_database());
   // A member of 0.4 would execute it as a vouch, and one of 0.5 would ignore silent_servers.
   if (rule_version >= 5 && (!silent_servers.empty() || may_be_rolled_back_with_others())) {
     pb::SkipLostNumbers::Request request;
@@ -96,7 +96,7 @@ Task<Result<>> RollbackGuard::prepare_change(const auth::Identity& caller, TimeP
 
 Task<> RollbackGuard::confirm_reporting_servers(const auth::Identity& caller, TimePoint deadline) {
   pb::SkipLostNumbers::Request request;
-  for (const std::string& name : replica_.get_database().counters.unconfirmed_servers()) {
+  for (const std::string& name : state_machine_.get_database().counters.unconfirmed_servers()) {
     if (positions_.has_report_since(name, Clock::now())) request.add_confirmed_servers(name);
   }
   // check_call fails if one of the reports shows a lost position.
@@ -106,7 +106,7 @@ Task<> RollbackGuard::confirm_reporting_servers(const auth::Identity& caller, Ti
 
 std::optional<pb::ProposeStandbyChanges::Reply> RollbackGuard::refuse_unconfirmed_takeovers(
     const auth::Identity& caller, const pb::ProposeStandbyChanges::Request& request) const {
-  const Database& database = replica_.get_database();
+  const Database& database = state_machine_.get_database();
   std::optional<pb::ProposeStandbyChanges::Reply> reply;
   for (const pb::StandbyProposal& proposal : request.proposals()) {
     const pb::VolumeEntry* entry = database.volumes.find_by_id(proposal.volume_id());
@@ -121,13 +121,13 @@ std::optional<pb::ProposeStandbyChanges::Reply> RollbackGuard::refuse_unconfirme
 Task<Result<>> RollbackGuard::execute_skip(const pb::SkipLostNumbers::Request& request,
                                            uint64_t client_id, TimePoint deadline) {
   pb::Command command;
-  command.set_rule_version(choose_rule_version(replica_.get_database()));
+  command.set_rule_version(choose_rule_version(state_machine_.get_database()));
   command.set_method_id(rpc::get_declaration<pb::SkipLostNumbers>().id());
   command.set_request(request.SerializeAsString());
   command.mutable_request_id()->set_client_id(client_id);
   command.set_user(std::to_underlying(auth::kServerUser));
   command.set_user_name("system:server");
-  if (co_await replica_.execute(std::move(command), deadline)) co_return {};
+  if (co_await state_machine_.execute(std::move(command), deadline)) co_return {};
   co_return make_busy_error(kRetryDelay, "the member is skipping the IDs of possibly lost changes");
 }
 
@@ -144,7 +144,7 @@ void RollbackGuard::record_recovering_member(const std::string& name) {
 }
 
 Result<> RollbackGuard::check_follower(uint64_t cell_incarnation, uint64_t generation) {
-  const pb::DatabaseCounters& counters = replica_.get_database().counters;
+  const pb::DatabaseCounters& counters = state_machine_.get_database().counters;
   if (cell_incarnation != counters.cell_incarnation() ||
       !is_skipped_generation(counters, generation))
     return {};
@@ -155,17 +155,17 @@ Result<> RollbackGuard::check_follower(uint64_t cell_incarnation, uint64_t gener
 }
 
 pb::Freshness RollbackGuard::find_seen_position() const {
-  const pb::DatabaseCounters& counters = replica_.get_database().counters;
+  const pb::DatabaseCounters& counters = state_machine_.get_database().counters;
   return has_lost_changes(counters, follower_position_) ? follower_position_
                                                         : positions_.find_latest_position(counters);
 }
 
 Task<Result<>> RollbackGuard::check_completions(const auth::Identity& caller,
                                                 uint64_t vouch_generation, TimePoint deadline) {
-  CO_TRY(co_await replica_.synchronize(deadline));
+  CO_TRY(co_await state_machine_.synchronize(deadline));
   CO_TRY(co_await check_call(caller, deadline));
   // A move's target can report the completion, while only its source has the lost entry.
-  if (vouch_generation >= replica_.get_database().counters.vouch_generation() &&
+  if (vouch_generation >= state_machine_.get_database().counters.vouch_generation() &&
       !awaits_all_returns()) {
     co_return {};
   }

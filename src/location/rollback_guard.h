@@ -2,19 +2,20 @@
 
 #include <set>
 
-#include "location/replica.h"
 #include "location/reported_positions.h"
+#include "location/state_machine.h"
 #include "proto/standby.pb.h"
 
 namespace cellfs::location {
 
 // Refuses calls while the database may lack changes that file servers can return. A change would
 // reuse their IDs and hide the rollback, and a linearizable read would omit them. Used only on the
-// replica's loop.
+// state machine's loop.
 class RollbackGuard {
  public:
   // Unless the disk was current at the start, it first waits for a report from each file server.
-  RollbackGuard(Replica& replica, const ReportedPositions& positions, raft::DiskState disk_state);
+  RollbackGuard(StateMachine& state_machine, const ReportedPositions& positions,
+                raft::DiskState disk_state);
 
   // kBusy if `caller` must retry.
   Task<Result<>> check_call(const auth::Identity& caller, TimePoint deadline);
@@ -48,7 +49,7 @@ class RollbackGuard {
   bool awaits_first_reports() const;
   bool awaits_all_returns() const;
 
-  Replica& replica_;
+  StateMachine& state_machine_;
   const ReportedPositions& positions_;
   const TimePoint report_deadline_;
   const bool is_disk_unproven_;

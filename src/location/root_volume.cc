@@ -34,23 +34,26 @@ Task<Result<>> initialize_cell(DatabaseService& service, auth::Identity owner, s
 
 }  // namespace
 
-Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseService& service,
-                          std::string server, bool is_protected) {
+Task<> create_root_volume(Consensus& consensus, StateMachine& state_machine,
+                          DatabaseService& service, std::string server, bool is_protected) {
   const auth::Identity owner{
       .user = auth::kInitialAdministrator, .name = "admin", .role_mask = 1U << pb::ROLE_OPERATOR};
-  const auto is_new_cell = [&] { return replica.get_database().counters.last_volume_id() == 0; };
+  const auto is_new_cell = [&] {
+    return state_machine.get_database().counters.last_volume_id() == 0;
+  };
   // A server without a store has a disk that is not mounted, which may hold a lost cell's root.
   const auto can_create = [&] {
-    const auto& servers = replica.get_database().servers;
+    const auto& servers = state_machine.get_database().servers;
     return servers.contains(server) && !servers.at(server).stores().empty() &&
            consensus.get_status().role == raft::Role::kLeader;
   };
   while (true) {
-    co_await replica.wait_until([&] { return !is_new_cell() || can_create(); }, TimePoint::max());
+    co_await state_machine.wait_until([&] { return !is_new_cell() || can_create(); },
+                                      TimePoint::max());
     if (!is_new_cell()) co_return;
     const auto reply = co_await initialize_cell(service, owner, server, is_protected);
     if (!reply) log_warning("cannot create {} yet: {}", kRootVolumeName, reply.error().message);
-    co_await replica.get_loop().sleep_for(kRetryDelay);
+    co_await state_machine.get_loop().sleep_for(kRetryDelay);
   }
 }
 

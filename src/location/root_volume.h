@@ -5,8 +5,8 @@
 namespace cellfs::location {
 
 // Creates the root volume of a new cell as soon as the file server `server` has registered. Returns
-// once the cell has had any volume. Runs on the replica's loop.
-Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseService& service,
-                          std::string server, bool is_protected);
+// once the cell has had any volume. Runs on the state machine's loop.
+Task<> create_root_volume(Consensus& consensus, StateMachine& state_machine,
+                          DatabaseService& service, std::string server, bool is_protected);
 
 }  // namespace cellfs::location

@@ -82,7 +82,7 @@ void discard_forged_entries(const Database& database,
     pb::VolumeEntry& entry = *report.mutable_volume();
     const std::string mac = std::exchange(*entry.mutable_mac(), {});
     if (!requires_macs || !report.is_cached_entry() || report.is_purged()) continue;
-    entry.clear_lost_generation();  // The database reads only the generation.
+    entry.clear_pre_recovery_generation();  // The database reads only the generation.
     const pb::VolumeEntry* stored = database.volumes.find_by_id(entry.id());
     if (stored && describe_access(entry) != describe_access(*stored) &&
         !authenticator.verify_mac(identify_database(database), entry.GetTypeName(),

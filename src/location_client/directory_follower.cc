@@ -134,10 +134,10 @@ Task<Result<pb::FollowPrincipals::Reply>> DirectoryFollower::fetch_changes() {
   if (changes.token_keys().recovery_time_ns() == copy.token_keys().recovery_time_ns())
     co_return changes;
   CO_TRY_ASSIGN(const auto database, co_await follow_principals(*location_, {}, 0s, deadline));
-  const auto requests = make_return_requests(copy, database);
+  const auto requests = make_recovery_requests(copy, database);
   if (requests.empty()) co_return changes;
-  for (const pb::ReturnPrincipals::Request& request : requests)
-    CO_TRY(co_await location_->write<pb::ReturnPrincipals>(request, deadline));
+  for (const pb::RecoverPrincipals::Request& request : requests)
+    CO_TRY(co_await location_->write<pb::RecoverPrincipals>(request, deadline));
   // `changes` would undo the returned revocations until the next poll.
   co_return co_await follow_principals(*location_, position_, 0s, deadline);
 }

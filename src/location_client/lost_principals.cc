@@ -72,9 +72,9 @@ std::optional<pb::Principal> merge_principal(const pb::Principal* stored,
   return merged;
 }
 
-std::vector<pb::ReturnPrincipals::Request> make_return_requests(
+std::vector<pb::RecoverPrincipals::Request> make_recovery_requests(
     const pb::FollowPrincipals::Reply& copy, const pb::FollowPrincipals::Reply& database) {
-  std::vector<pb::ReturnPrincipals::Request> requests;
+  std::vector<pb::RecoverPrincipals::Request> requests;
   if (!copy.token_keys().mac().empty() &&
       has_further_keys(copy.token_keys(), database.token_keys()))
     *requests.emplace_back().mutable_token_keys() = copy.token_keys();

@@ -14,7 +14,7 @@ std::optional<pb::Principal> merge_principal(const pb::Principal* stored,
                                              const pb::Principal& returned);
 
 // The requests that return what `database` lacks of `copy`. Both are whole directories.
-std::vector<pb::ReturnPrincipals::Request> make_return_requests(
+std::vector<pb::RecoverPrincipals::Request> make_recovery_requests(
     const pb::FollowPrincipals::Reply& copy, const pb::FollowPrincipals::Reply& database);
 
 }  // namespace cellfs::client

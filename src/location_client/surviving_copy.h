@@ -19,7 +19,8 @@ inline uint64_t get_next_release(uint64_t entry_release, const pb::JobCompletion
 
 // Orders the states of a pb::VolumeEntry or a pb::Principal around a vouch.
 uint64_t get_original_generation(const auto& entry) {
-  return entry.lost_generation() != 0 ? entry.lost_generation() : entry.generation();
+  return entry.pre_recovery_generation() != 0 ? entry.pre_recovery_generation()
+                                              : entry.generation();
 }
 
 // An imported entry has a store only if the new cell created an empty root volume there.

@@ -28,13 +28,13 @@ NamePriority apply_name(pb::VolumeEntry& entry, const pb::StoredCopyInfo& newest
 }
 
 void assign_servers(pb::VolumeEntry& entry, const ServerCopy& newest,
-                    const std::vector<const ServerCopy*>& survivors) {
+                    const std::vector<const ServerCopy*>& existing_copies) {
   if (entry.server() != newest.server &&
       (newest.copy.is_standby() || entry.standby().server() == newest.server)) {
     entry.mutable_standby()->set_server(entry.server());
   }
   entry.set_server(newest.server);
-  for (const ServerCopy* other : survivors) {
+  for (const ServerCopy* other : existing_copies) {
     if (other->server == newest.server) continue;
     if (!other->copy.is_standby() && get_rank(other) < get_rank(&newest))
       entry.add_superseded_store_ids(other->copy.store_id());
@@ -57,11 +57,11 @@ std::vector<std::string> apply_surviving_copies(pb::DatabaseExport& database,
     copies_by_id[survivor.copy.volume_id()].push_back(&survivor);
 
   std::vector<std::string> uncertain_names;
-  for (const auto& [id, survivors] : copies_by_id) {
-    const ServerCopy* newest = std::ranges::max(survivors, {}, get_rank);
+  for (const auto& [id, existing_copies] : copies_by_id) {
+    const ServerCopy* newest = std::ranges::max(existing_copies, {}, get_rank);
     const pb::StoredCopyInfo& copy = newest->copy;
     // Its server reports a removed volume by itself.
-    if (!entries.contains(id) && copy.is_removed() && survivors.size() == 1) continue;
+    if (!entries.contains(id) && copy.is_removed() && existing_copies.size() == 1) continue;
     auto& [priority, entry] = entries[id];
     if (entry.id() == 0) {
       entry.set_id(id);
@@ -72,11 +72,11 @@ std::vector<std::string> apply_surviving_copies(pb::DatabaseExport& database,
         entry.exported_incarnation() != 0 ? entry.exported_incarnation() : entry.incarnation();
     if (copy.incarnation() < min_incarnation) continue;
     priority = apply_name(entry, copy);
-    assign_servers(entry, *newest, survivors);
+    assign_servers(entry, *newest, existing_copies);
     const auto is_its_standby = [&](const ServerCopy* other) {
       return other->copy.is_standby() && other->copy.paired_term() == copy.paired_term();
     };
-    const bool has_standby = std::ranges::any_of(survivors, is_its_standby);
+    const bool has_standby = std::ranges::any_of(existing_copies, is_its_standby);
     entry.set_unpromoted_term(has_standby ? copy.paired_term() : 0);
     if (copy.paired_term() != 0 && !has_standby) uncertain_names.push_back(entry.name());
   }

@@ -26,7 +26,7 @@ bool is_online(const pb::LocalVolume& copy) {
 }
 
 // Until its server reports it, a volume that moved after the export has an obsolete entry.
-struct Survivors {
+struct ExistingCopies {
   std::multimap<uint64_t, std::string> servers_by_volume_id;
   Result<> completeness;  // An error if a disk that was not listed could hold more.
 
@@ -39,55 +39,57 @@ struct Survivors {
   }
 };
 
-Task<Result<>> list_survivors(Tool& tool, const pb::ServerEntry& server, Survivors& survivors) {
+Task<Result<>> list_existing_copies(Tool& tool, const pb::ServerEntry& server,
+                                    ExistingCopies& existing_copies) {
   if (is_retired(server)) co_return {};
   const Result<> completeness = co_await check_partitions_serve(tool, server);
   CO_TRY_ASSIGN(const auto volumes, co_await list_read_write_volumes(tool, server.name(), {}));
   for (const auto& [id, volume] : volumes) {
-    if (is_online(volume)) survivors.servers_by_volume_id.emplace(id, server.name());
+    if (is_online(volume)) existing_copies.servers_by_volume_id.emplace(id, server.name());
   }
   co_return completeness;
 }
 
-Task<> add_survivors(Tool& tool, const pb::ServerEntry& server, Survivors& survivors) {
-  const Result<> listed = co_await list_survivors(tool, server, survivors);
+Task<> add_existing_copies(Tool& tool, const pb::ServerEntry& server,
+                           ExistingCopies& existing_copies) {
+  const Result<> listed = co_await list_existing_copies(tool, server, existing_copies);
   if (listed) co_return;
-  survivors.completeness =
+  existing_copies.completeness =
       add_context(listed.error(), "a newer copy may survive on a partition that is not retired");
 }
 
 // A primary that has restarted with a standby is offline until its adoption, but is not lost.
-Task<> add_withheld_survivors(Tool& tool, const std::vector<pb::VolumeEntry>& entries,
-                              Survivors& survivors) {
+Task<> add_withheld_existing_copies(Tool& tool, const std::vector<pb::VolumeEntry>& entries,
+                                    ExistingCopies& existing_copies) {
   const CopyListing listing = co_await list_stored_copies(tool);
   for (const auto& [server, copy] : listing.copies) {
     const auto entry =
         std::ranges::lower_bound(entries, copy.volume_id(), {}, &pb::VolumeEntry::id);
     if (!copy.is_standby() && entry != entries.end() && entry->id() == copy.volume_id() &&
         client::accepts_surviving_copy(*entry, copy.incarnation(), copy.store_id())) {
-      survivors.servers_by_volume_id.emplace(copy.volume_id(), server);
+      existing_copies.servers_by_volume_id.emplace(copy.volume_id(), server);
     }
   }
 }
 
 // Lists the entries once the surviving copies are adopted, or their adoption makes no progress.
-Task<Result<std::vector<pb::VolumeEntry>>> list_entries_after_adoption(Tool& tool,
-                                                                       Survivors& survivors) {
+Task<Result<std::vector<pb::VolumeEntry>>> list_entries_after_adoption(
+    Tool& tool, ExistingCopies& existing_copies) {
   TimePoint deadline;
   for (ptrdiff_t min_count = PTRDIFF_MAX;;) {
     CO_TRY_ASSIGN(auto entries,
                   co_await tool.get_location().list_volumes(
                       std::string(), client::Consistency::kLinearizable, tool.get_deadline()));
-    survivors = {};
+    existing_copies = {};
     if (std::ranges::any_of(entries, &pb::VolumeEntry::exported_incarnation)) {
       std::vector<Task<>> listings;
       for (const auto& [name, server] : tool.get_servers())
-        listings.push_back(add_survivors(tool, server, survivors));
-      listings.push_back(add_withheld_survivors(tool, entries, survivors));
+        listings.push_back(add_existing_copies(tool, server, existing_copies));
+      listings.push_back(add_withheld_existing_copies(tool, entries, existing_copies));
       co_await wait_for_all(std::move(listings));
     }
     const ptrdiff_t pending_count = std::ranges::count_if(
-        entries, [&](const auto& entry) { return survivors.awaits_adoption(entry); });
+        entries, [&](const auto& entry) { return existing_copies.awaits_adoption(entry); });
     if (pending_count < min_count) deadline = Clock::now() + kAdoptionStallTimeout;
     min_count = std::min(min_count, pending_count);
     if (pending_count == 0 || Clock::now() >= deadline) co_return entries;
@@ -186,11 +188,11 @@ Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget targe
 class ServerRecovery {
  public:
   ServerRecovery(Tool& tool, const Repository& repository, const RecoveryOptions& options,
-                 const Survivors& survivors, std::vector<pb::VolumeEntry> entries)
+                 const ExistingCopies& existing_copies, std::vector<pb::VolumeEntry> entries)
       : tool_(tool),
         repository_(repository),
         options_(options),
-        survivors_(survivors),
+        existing_copies_(existing_copies),
         server_(entries.front().server()),
         pending_(std::move(entries)) {}
 
@@ -317,7 +319,7 @@ class ServerRecovery {
 
   // False if the volume serves. An error if it does not, but its contents may still exist.
   Task<Result<bool>> confirm_loss(const pb::VolumeEntry& entry) {
-    if (entry.exported_incarnation() != 0) CO_TRY(survivors_.completeness);
+    if (entry.exported_incarnation() != 0) CO_TRY(existing_copies_.completeness);
     CO_TRY_ASSIGN(const auto listing,
                   co_await tool_.get_location().list_servers(client::Consistency::kLinearizable,
                                                              tool_.get_deadline()));
@@ -399,7 +401,7 @@ class ServerRecovery {
   Tool& tool_;
   const Repository& repository_;
   const RecoveryOptions& options_;
-  const Survivors& survivors_;
+  const ExistingCopies& existing_copies_;
   std::string server_;
   std::vector<pb::VolumeEntry> pending_;
   TimePoint next_update_time_ = TimePoint::max();
@@ -441,14 +443,14 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
                                                   RecoveryOptions options,
                                                   ProgressCallback on_progress) {
   if (!options.server.empty()) CO_TRY(tool.find_server(options.server));
-  Survivors survivors;
-  CO_TRY_ASSIGN(auto entries, co_await list_entries_after_adoption(tool, survivors));
+  ExistingCopies existing_copies;
+  CO_TRY_ASSIGN(auto entries, co_await list_entries_after_adoption(tool, existing_copies));
   RecoveryReport report;
   for (const pb::DumpEntry& dump : options.unexported_volumes) {
     const auto is_its_entry = [&](const pb::VolumeEntry& entry) {
       return entry.id() == dump.volume_id() || entry.name() == dump.volume_name();
     };
-    if (survivors.servers_by_volume_id.contains(dump.volume_id()) ||
+    if (existing_copies.servers_by_volume_id.contains(dump.volume_id()) ||
         std::ranges::any_of(entries, is_its_entry)) {
       continue;
     }
@@ -461,7 +463,7 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
     const bool is_selected = options.server.empty() || entry.server() == options.server ||
                              entry.lost_server() == options.server;
     return !is_selected || !options.shard.contains(entry.id()) || entry.job().creates_volume() ||
-           survivors.awaits_adoption(entry);
+           existing_copies.awaits_adoption(entry);
   });
   std::map<std::string, std::vector<pb::VolumeEntry>> entries_by_server;
   for (const pb::VolumeEntry& entry : entries) entries_by_server[entry.server()].push_back(entry);
@@ -479,7 +481,8 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
   tasks.reserve(entries_by_server.size());
   for (auto& [server, server_entries] : entries_by_server) {
     tasks.push_back(
-        recoveries.emplace_back(tool, repository, options, survivors, std::move(server_entries))
+        recoveries
+            .emplace_back(tool, repository, options, existing_copies, std::move(server_entries))
             .run(record_result));
   }
   co_await wait_for_all(std::move(tasks));

@@ -31,9 +31,9 @@ void CreditPool::add_member(Member& member, PrincipalId user_id, const std::stri
   if (route.member_count++ == 0) {
     route.user = user_id;
     route.address = address;
-    route.user_lane.route = route.maintenance_lane.route = &route;
-    route.user_lane.user = &user;
-    route.maintenance_lane.user = &maintenance_;
+    route.user_queue.route = route.maintenance_queue.route = &route;
+    route.user_queue.user = &user;
+    route.maintenance_queue.user = &maintenance_;
   }
   ++member_count_;
   member.pool_ = this;
@@ -52,16 +52,16 @@ void CreditPool::remove_member(Member& member, TimePoint now) {
   if (user->second.routes.empty()) users_.erase(user);
 }
 
-CreditPool::Lane& CreditPool::get_lane(const Member& member) {
+CreditPool::WaitQueue& CreditPool::get_wait_queue(const Member& member) {
   Route& route = *member.route_;
-  return member.user_ == route.user_lane.user ? route.user_lane : route.maintenance_lane;
+  return member.user_ == route.user_queue.user ? route.user_queue : route.maintenance_queue;
 }
 
 void CreditPool::assign_user(Member& member, User* user, TimePoint now) {
   if (member.user_ == user) return;
   if (member.user_ != nullptr) {
     member.unlink();
-    update_lane(get_lane(member), now);
+    update_wait_queue(get_wait_queue(member), now);
     --member.user_->member_count;
   }
   member.user_ = user;
@@ -74,38 +74,38 @@ bool CreditPool::has_transfer(const Member& member) {
 }
 
 void CreditPool::update_member(Member& member, TimePoint now) {
-  Lane& lane = get_lane(member);
+  WaitQueue& wait_queue = get_wait_queue(member);
   if (!has_transfer(member) && !member.demand_.exceeds(member.granted_.input)) {
     member.unlink();
   } else if (!member.is_linked()) {
-    (has_transfer(member) ? lane.transfers : lane.callers).push_back(member);
+    (has_transfer(member) ? wait_queue.transfers : wait_queue.callers).push_back(member);
   }
-  update_lane(lane, now);
+  update_wait_queue(wait_queue, now);
 }
 
-void CreditPool::update_lane(Lane& lane, TimePoint now) {
-  const bool has_transfers = !lane.transfers.empty();
-  const bool is_waiting = has_transfers || !lane.callers.empty();
-  const bool is_eligible = is_waiting && lane.route->window.is_open(now);
+void CreditPool::update_wait_queue(WaitQueue& wait_queue, TimePoint now) {
+  const bool has_transfers = !wait_queue.transfers.empty();
+  const bool is_waiting = has_transfers || !wait_queue.callers.empty();
+  const bool is_eligible = is_waiting && wait_queue.route->window.is_open(now);
   if (is_eligible || !is_waiting) {
-    lane.blocked_hook.unlink();
-  } else if (!lane.blocked_hook.is_linked()) {
-    blocked_lanes_.push_back(lane);
+    wait_queue.blocked_hook.unlink();
+  } else if (!wait_queue.blocked_hook.is_linked()) {
+    blocked_queues_.push_back(wait_queue);
   }
-  set_transferring(lane, is_eligible && has_transfers);
-  if (!is_eligible) return queue_.remove(lane);
-  if (!lane.is_queued()) queue_.push(lane.user->flow, lane);
-  if (has_transfers) FairQueue::move_to_front(lane);
+  set_transferring(wait_queue, is_eligible && has_transfers);
+  if (!is_eligible) return queue_.remove(wait_queue);
+  if (!wait_queue.is_queued()) queue_.push(wait_queue.user->flow, wait_queue);
+  if (has_transfers) FairQueue::move_to_front(wait_queue);
 }
 
-void CreditPool::set_transferring(Lane& lane, bool is_transferring) {
-  if (lane.transfer_hook.is_linked() == is_transferring) return;
+void CreditPool::set_transferring(WaitQueue& wait_queue, bool is_transferring) {
+  if (wait_queue.transfer_hook.is_linked() == is_transferring) return;
   if (is_transferring) {
-    transfer_lanes_.push_back(lane);
-    if (lane.user->transfer_lane_count++ == 0) ++transferring_user_count_;
+    transfer_queues_.push_back(wait_queue);
+    if (wait_queue.user->transfer_queue_count++ == 0) ++transferring_user_count_;
   } else {
-    lane.transfer_hook.unlink();
-    if (--lane.user->transfer_lane_count == 0) --transferring_user_count_;
+    wait_queue.transfer_hook.unlink();
+    if (--wait_queue.user->transfer_queue_count == 0) --transferring_user_count_;
   }
 }
 
@@ -118,11 +118,11 @@ bool CreditPool::must_await_replies(const Member& member) const {
 // A lone stream keeps its speculative credit, so that its next calls overlap its replies. Its
 // transfer then never ends, and would starve the user's other connections.
 bool CreditPool::is_contended(const Member& member) const {
-  const Lane& lane = get_lane(member);
+  const WaitQueue& wait_queue = get_wait_queue(member);
   const auto is_other = [&](const Member& waiter) { return &waiter != &member; };
-  return queue_.get_entry_count() > (lane.is_queued() ? 1 : 0) ||
-         std::ranges::any_of(lane.transfers, is_other) ||
-         std::ranges::any_of(lane.callers, is_other);
+  return queue_.get_entry_count() > (wait_queue.is_queued() ? 1 : 0) ||
+         std::ranges::any_of(wait_queue.transfers, is_other) ||
+         std::ranges::any_of(wait_queue.callers, is_other);
 }
 
 void CreditPool::update_sole_user(Route& route, TimePoint now) {
@@ -134,7 +134,7 @@ void CreditPool::update_sole_user(Route& route, TimePoint now) {
 void CreditPool::apply_confirmation(Route& route, const Confirmation& confirmation, TimePoint now) {
   const auto& [probe, sample] = confirmation;
   // When this many users wait, a short delay is worth less than the last part of the capacity.
-  link_window_.set_tolerant(get_waiting_user_count() > kLightFlowCount);
+  link_window_.set_high_delay_target(get_waiting_user_count() > kLightFlowCount);
   link_window_.record_confirmation(probe.link_position, sample, now);
   light_window_.record_confirmation(probe.light_position, sample, now);
   // A route that also yielded to the link's delay would take the division away from the fair queue.
@@ -146,14 +146,14 @@ void CreditPool::apply_confirmation(Route& route, const Confirmation& confirmati
   if (sample.send_time == link_window_.get_confirmed_send_time())
     update_flag(is_congested_, link_window_.is_congested(sample));
   update_flag(is_link_slow_, link_window_.get_capacity().is_under_min_window());
-  update_lane(route.user_lane, now);
-  update_lane(route.maintenance_lane, now);
+  update_wait_queue(route.user_queue, now);
+  update_wait_queue(route.maintenance_queue, now);
 }
 
 std::optional<Grant> CreditPool::apply_report(Member& member, const CreditReport& report,
                                               TimePoint now) {
   Route& route = *member.route_;
-  assign_user(member, report.is_maintenance ? &maintenance_ : route.user_lane.user, now);
+  assign_user(member, report.is_maintenance ? &maintenance_ : route.user_queue.user, now);
   User& user = *member.user_;
   update_sole_user(route, now);
   for (const Confirmation& confirmation : report.confirmations)
@@ -192,7 +192,7 @@ std::optional<Grant> CreditPool::apply_report(Member& member, const CreditReport
 }
 
 bool CreditPool::can_bypass_queue(const Member& member, TimePoint now) const {
-  if (!member.is_linked() || !get_lane(member).is_queued()) return false;
+  if (!member.is_linked() || !get_wait_queue(member).is_queued()) return false;
   if (member.user_ == &maintenance_) return false;  // It is light after every pause.
   const bool can_begin_calls = !is_congested_ && !must_await_replies(member);
   // Heavy users are light when they start. Large transfers therefore leave room for small ones.
@@ -206,15 +206,16 @@ bool CreditPool::can_bypass_queue(const Member& member, TimePoint now) const {
 std::optional<CreditPool::MemberGrant> CreditPool::take_grant(TimePoint now) {
   if (now >= next_unblock_time_) {
     next_unblock_time_ = now + kProbeInterval;
-    for (auto lane = blocked_lanes_.begin(); lane != blocked_lanes_.end();)
-      update_lane(*lane++, now);
+    for (auto wait_queue = blocked_queues_.begin(); wait_queue != blocked_queues_.end();)
+      update_wait_queue(*wait_queue++, now);
   }
   if (!queue_.has_next() || !link_window_.is_open(now)) return std::nullopt;
-  const auto& next = static_cast<Lane&>(queue_.peek_next());
-  Lane& lane = next.transfers.empty() && must_await_replies(next.callers.front())
-                   ? transfer_lanes_.front()
-                   : static_cast<Lane&>(queue_.pop_next());
-  Member& member = lane.transfers.empty() ? lane.callers.front() : lane.transfers.front();
+  const auto& next = static_cast<WaitQueue&>(queue_.peek_next());
+  WaitQueue& wait_queue = next.transfers.empty() && must_await_replies(next.callers.front())
+                              ? transfer_queues_.front()
+                              : static_cast<WaitQueue&>(queue_.pop_next());
+  Member& member =
+      wait_queue.transfers.empty() ? wait_queue.callers.front() : wait_queue.transfers.front();
   return MemberGrant{&member, issue_grant(member, link_window_, now)};
 }
 

@@ -30,7 +30,7 @@ class CreditPool {
     void record_activity(TimePoint now) const { pool_->sole_user_.record_activity(route_, now); }
     // Returns the new total of the member's user. See CpuGate::record_usage.
     Duration add_contended_cpu_time(Duration time) const {
-      return Duration(route_->user_lane.user->contended_cpu_time_ns += time / 1ns);
+      return Duration(route_->user_queue.user->contended_cpu_time_ns += time / 1ns);
     }
 
    private:
@@ -62,24 +62,24 @@ class CreditPool {
   // Call it until it is empty after every change, and each kProbeInterval while has_waiters.
   std::optional<MemberGrant> take_grant(TimePoint now);
 
-  bool has_waiters() const { return queue_.has_next() || !blocked_lanes_.empty(); }
+  bool has_waiters() const { return queue_.has_next() || !blocked_queues_.empty(); }
   // Those who wait for the link. Maintenance counts as one.
   size_t get_waiting_user_count() const { return queue_.get_waiting_flow_count(); }
   const LinkWindow& get_link_window() const { return link_window_; }
 
  private:
   using MemberList = boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>>;
-  using LaneHook = boost::intrusive::list_member_hook<
+  using WaitQueueHook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   // The waiting members of one route and class.
-  struct Lane : FairQueue::Entry {
+  struct WaitQueue : FairQueue::Entry {
     Route* route = nullptr;
     User* user = nullptr;
     MemberList transfers;  // They finish calls that have begun, before any new call begins.
     MemberList callers;
-    LaneHook blocked_hook;
-    LaneHook transfer_hook;
+    WaitQueueHook blocked_hook;
+    WaitQueueHook transfer_hook;
   };
 
   // One user's connections from one machine, whose path may have a queue of its own.
@@ -89,8 +89,8 @@ class CreditPool {
     size_t member_count = 0;
     LinkWindow window{LinkWindow::Scope::kRoute};
     TimePoint unanswered_probe_time = TimePoint::max();  // The first since a confirmation.
-    Lane user_lane;
-    Lane maintenance_lane;
+    WaitQueue user_queue;
+    WaitQueue maintenance_queue;
   };
 
   struct User {
@@ -98,15 +98,15 @@ class CreditPool {
     std::atomic<int64_t> member_count = 0;
     std::atomic<bool> is_over_share = false;
     std::atomic<int64_t> contended_cpu_time_ns = 0;
-    int transfer_lane_count = 0;
+    int transfer_queue_count = 0;
     std::map<std::string, Route> routes;
   };
 
-  static Lane& get_lane(const Member& member);
+  static WaitQueue& get_wait_queue(const Member& member);
   void assign_user(Member& member, User* user, TimePoint now);
   void update_member(Member& member, TimePoint now);
-  void update_lane(Lane& lane, TimePoint now);
-  void set_transferring(Lane& lane, bool is_transferring);
+  void update_wait_queue(WaitQueue& wait_queue, TimePoint now);
+  void set_transferring(WaitQueue& wait_queue, bool is_transferring);
   // Whether new calls of `member` would add to too many waiting replies.
   bool must_await_replies(const Member& member) const;
   void apply_confirmation(Route& route, const Confirmation& confirmation, TimePoint now);
@@ -122,14 +122,16 @@ class CreditPool {
   User maintenance_{.flow = FairQueue::Flow(kMaintenanceLinkShare)};
   FairQueue queue_{kLinkBurstBytes};
   // Those with waiters whose route's window is full.
-  boost::intrusive::list<Lane, boost::intrusive::member_hook<Lane, LaneHook, &Lane::blocked_hook>,
-                         boost::intrusive::constant_time_size<false>>
-      blocked_lanes_;
+  boost::intrusive::list<
+      WaitQueue, boost::intrusive::member_hook<WaitQueue, WaitQueueHook, &WaitQueue::blocked_hook>,
+      boost::intrusive::constant_time_size<false>>
+      blocked_queues_;
   TimePoint next_unblock_time_;
-  // The queued lanes that have transfers, oldest first.
-  boost::intrusive::list<Lane, boost::intrusive::member_hook<Lane, LaneHook, &Lane::transfer_hook>,
-                         boost::intrusive::constant_time_size<false>>
-      transfer_lanes_;
+  // The scheduled wait queues that have transfers, oldest first.
+  boost::intrusive::list<
+      WaitQueue, boost::intrusive::member_hook<WaitQueue, WaitQueueHook, &WaitQueue::transfer_hook>,
+      boost::intrusive::constant_time_size<false>>
+      transfer_queues_;
   int transferring_user_count_ = 0;
   int64_t waiting_output_bytes_ = 0;
 

@@ -121,8 +121,9 @@ Duration LinkWindow::get_target_delay() const {
   const Duration jitter = get_main_window().jitter_;
   // Low jitter is mostly the queue of the light users' own bursts, so it gets little margin.
   const Duration allowed_delay =
-      is_tolerant_ ? kTolerantDelayFactor * (kLowJitter + jitter)
-                   : kTargetLinkDelay + std::max(jitter / 2, 3 * jitter - 2 * kLowJitter);
+      uses_high_delay_target_
+          ? kHighDelayFactor * (kLowJitter + jitter)
+          : kTargetLinkDelay + std::max(jitter / 2, 3 * jitter - 2 * kLowJitter);
   // Over a long path, grants leave in bursts, which delay each other.
   const Duration path_delay =
       base_round_trip_ / 2 + 2 * get_main_window().get_path_jitter(base_round_trip_);
@@ -149,9 +150,10 @@ void LinkWindow::resize() {
   if (delay_ > target_delay) {
     size = std::min(size_, round_peak_size_) * (1 + ratio) / 2;
   } else if (4 * round_peak_size_ >= 3 * size_) {
-    // Without a queue, the delay does not tell how much capacity is left. A tolerant window's
+    // Without a queue, the delay does not tell how much capacity is left. With the high target, its
     // overshoot is long, so one short round with few samples does not suffice for it to grow.
-    const Duration delay = is_tolerant_ ? std::clamp(past_delay_, delay_, target_delay) : delay_;
+    const Duration delay =
+        uses_high_delay_target_ ? std::clamp(past_delay_, delay_, target_delay) : delay_;
     const double headroom = 1 - to_seconds(delay) / to_seconds(target_delay);
     size *= 1 + kWindowGrowth * headroom * headroom;
   }

@@ -23,10 +23,12 @@ class LinkWindow {
   explicit LinkWindow(Scope scope) : scope_(scope) {}
   // The light users' window on the link of `main_window`. It is larger, and never drains.
   explicit LinkWindow(const LinkWindow* main_window)
-      : main_window_(main_window), is_tolerant_(true) {}
+      : main_window_(main_window), uses_high_delay_target_(true) {}
 
-  // A tolerant window has the light users' target delay.
-  void set_tolerant(bool is_tolerant) { is_tolerant_ = is_tolerant; }
+  // The high target is that of the light users' window.
+  void set_high_delay_target(bool uses_high_delay_target) {
+    uses_high_delay_target_ = uses_high_delay_target;
+  }
   // So that a sole user fills the link, it has a higher target. It shrinks at once when that ends.
   void set_sole_user(bool has_sole_user);
 
@@ -76,7 +78,7 @@ class LinkWindow {
 
   const LinkWindow* main_window_ = nullptr;  // Measures the jitter and the capacity for this one.
   Scope scope_ = Scope::kLink;
-  bool is_tolerant_ = false;
+  bool uses_high_delay_target_ = false;
   bool has_sole_user_ = false;
   Duration base_round_trip_{0};  // Of the last round.
   LinkCapacity capacity_;

@@ -56,7 +56,7 @@ inline constexpr int64_t kMaxWindowBytes = 64 * kMiB;
 inline constexpr double kWindowGrowth = 0.75;  // In each round trip without a queue.
 // Light users have a window of their own, so that they never wait for a heavy user's confirmation.
 inline constexpr int64_t kMinLightWindowBytes = 384 * kKiB;
-inline constexpr int kTolerantDelayFactor = 3;  // Of its target.
+inline constexpr int kHighDelayFactor = 3;  // Of its target.
 // Unconfirmed bytes leave a window at this rate, so that a frozen client cannot exhaust it.
 inline constexpr double kMinDrainBytesPerSecond = 3e6;
 inline constexpr Duration kProbeInterval = 2ms;  // The longest, while there is traffic.

@@ -13,8 +13,8 @@
 namespace cellfs::store {
 namespace {
 
-constexpr char kBallastName[] = "ballast";
-constexpr uint64_t kMaxBallastBytes = 16 * kMiB;
+constexpr char kReserveFileName[] = "ballast";
+constexpr uint64_t kMaxReserveFileBytes = 16 * kMiB;
 constexpr double kCleaningDebtBytesPerLag = 512 * kMiB;
 constexpr auto kCleanerRetryDelay = 20ms;
 
@@ -33,22 +33,22 @@ Result<> DiskSpace::refresh() {
     return make_system_error(error.value(), "get the free space of " + directory_.string());
   capacity_bytes_ = space.capacity;
   reserve_bytes_ = configured_reserve_bytes_.value_or(get_default_reserve(space.capacity));
-  ballast_bytes_ =
-      std::max(allocated_ballast_bytes_, std::min(kMaxBallastBytes, space.capacity / 16));
-  free_bytes_ = space.available + allocated_ballast_bytes_;
+  reserve_file_bytes_ =
+      std::max(allocated_reserve_file_bytes_, std::min(kMaxReserveFileBytes, space.capacity / 16));
+  free_bytes_ = space.available + allocated_reserve_file_bytes_;
   if (get_headroom(SpaceUse::kMetadata) > 0) excess_history_bytes_ = 0;
-  if (allocated_ballast_bytes_ == 0 && get_headroom(SpaceUse::kRemoval) > 0) {
-    TRY_ASSIGN(const File file, File::open(directory_ / kBallastName, O_WRONLY | O_CREAT));
-    if (posix_fallocate(file.get_descriptor(), 0, ballast_bytes_) == 0)
-      allocated_ballast_bytes_ = ballast_bytes_;
+  if (allocated_reserve_file_bytes_ == 0 && get_headroom(SpaceUse::kRemoval) > 0) {
+    TRY_ASSIGN(const File file, File::open(directory_ / kReserveFileName, O_WRONLY | O_CREAT));
+    if (posix_fallocate(file.get_descriptor(), 0, reserve_file_bytes_) == 0)
+      allocated_reserve_file_bytes_ = reserve_file_bytes_;
   }
   return {};
 }
 
-void DiskSpace::release_ballast() {
+void DiskSpace::release_reserve_file() {
   const std::lock_guard lock(measurement_mutex_);
-  unlink((directory_ / kBallastName).c_str());
-  free_bytes_ = std::exchange(allocated_ballast_bytes_, 0);
+  unlink((directory_ / kReserveFileName).c_str());
+  free_bytes_ = std::exchange(allocated_reserve_file_bytes_, 0);
 }
 
 // The segment counts as free before it stops counting as garbage, so no write fails in between.
@@ -59,7 +59,7 @@ Result<> DiskSpace::remove_segment(SegmentId segment) {
 }
 
 int64_t DiskSpace::get_headroom(SpaceUse use) const {
-  const int64_t free_bytes = free_bytes_ - buffered_bytes_ - ballast_bytes_;
+  const int64_t free_bytes = free_bytes_ - buffered_bytes_ - reserve_file_bytes_;
   switch (use) {
     case SpaceUse::kData:
       return free_bytes - reserve_bytes_ - static_cast<int64_t>(*reservation_total_);
@@ -118,7 +118,8 @@ Result<> DiskSpace::admit_retained_removal(uint64_t byte_count) {
   TRY(check_space(SpaceUse::kRemoval));
   if (get_headroom(SpaceUse::kRemoval) > 0) return {};
   excess_history_bytes_ += static_cast<int64_t>(byte_count);
-  return excess_history_bytes_ < ballast_bytes_ / 8 ? Result<>() : check_space(SpaceUse::kMetadata);
+  return excess_history_bytes_ < reserve_file_bytes_ / 8 ? Result<>()
+                                                         : check_space(SpaceUse::kMetadata);
 }
 
 Result<> DiskSpace::reserve_space(SpaceReservation& reservation, uint64_t byte_count) {

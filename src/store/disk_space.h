@@ -27,7 +27,7 @@ enum class SpaceUse {
 // Less garbage is not worth a checkpoint or a wait.
 inline constexpr uint64_t kMinGarbageBytes = 2 * kMiB;
 
-// A ballast file keeps removals and restarts possible when another program has used the reserve.
+// A reserve file keeps removals and restarts possible when another program has used the reserve.
 // Thread-safe. Only the first three methods block. `segments` must outlive it.
 class DiskSpace {
  public:
@@ -36,10 +36,10 @@ class DiskSpace {
         configured_reserve_bytes_(options.reserved_bytes),
         segments_(segments) {}
 
-  // Asks the file system, and allocates the ballast if there is room.
+  // Asks the file system, and allocates the reserve file if there is room.
   Result<> refresh();
   // Call after ENOSPC.
-  void release_ballast();
+  void release_reserve_file();
   Result<> remove_segment(SegmentId segment);
   // Blobs count as used from when they are buffered. `byte_count` is negative once they are
   // written.
@@ -53,14 +53,14 @@ class DiskSpace {
   // kBusy if the cleaner is about to make room for `use`, and kNoSpace if it cannot.
   Result<> check_space(SpaceUse use) const;
   // For a removal that frees nothing, but adds `byte_count` bytes to a snapshot's history. Beyond
-  // the share of kRemoval, such removals may take only a part of the ballast.
+  // the share of kRemoval, such removals may take only a part of the reserve file.
   Result<> admit_retained_removal(uint64_t byte_count);
   // Raises `reservation` to `byte_count`, or fails with kNoSpace.
   Result<> reserve_space(SpaceReservation& reservation, uint64_t byte_count);
 
   SpaceUsage get_usage() const;
   uint64_t get_reclaimable_bytes() const;
-  // What the cleaner and checkpoints can write, with the reserve and the ballast.
+  // What the cleaner and checkpoints can write, with the reserve and the reserve file.
   uint64_t get_writable_bytes() const {
     return std::max<int64_t>(free_bytes_ - buffered_bytes_, 0);
   }
@@ -80,11 +80,11 @@ class DiskSpace {
   const std::optional<uint64_t> configured_reserve_bytes_;
   SegmentSet& segments_;
   std::mutex measurement_mutex_;
-  uint64_t allocated_ballast_bytes_ = 0;  // Guarded by measurement_mutex_.
+  uint64_t allocated_reserve_file_bytes_ = 0;  // Guarded by measurement_mutex_.
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<int64_t> reserve_bytes_ = 0;
-  std::atomic<int64_t> ballast_bytes_ = 0;  // Set aside even while the file does not exist.
-  std::atomic<int64_t> free_bytes_ = 0;     // Includes the allocated ballast.
+  std::atomic<int64_t> reserve_file_bytes_ = 0;  // Set aside even while the file does not exist.
+  std::atomic<int64_t> free_bytes_ = 0;          // Includes the allocated reserve file.
   std::atomic<int64_t> buffered_bytes_ = 0;
   std::atomic<uint64_t> unreclaimable_bytes_ = 0;
   std::atomic<uint64_t> cleaning_debt_bytes_ = 0;

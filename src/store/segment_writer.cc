@@ -193,7 +193,7 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
   // A failed write discards no earlier data, so unlike a sync it can be repeated.
   while (!result && !is_stopping_) {
     if (result.error().code == ErrorCode::kNoSpace) {
-      disk_space_.release_ballast();
+      disk_space_.release_reserve_file();
     } else if (!is_descriptor_or_memory_error(result.error())) {
       break;
     }

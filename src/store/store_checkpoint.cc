@@ -55,7 +55,7 @@ Result<bool> Store::complete_interrupted_checkpoint(uint64_t replayed_position) 
 }
 
 Result<bool> Store::recover() {
-  disk_space_.release_ballast();  // Recovery must succeed on a full disk.
+  disk_space_.release_reserve_file();  // Recovery must succeed on a full disk.
   TRY(load_checkpoint());
   TRY_ASSIGN(const pb::StoreCheckpoint stored, tables_->read_checkpoint());
   PatchDecoder decoder(*tables_);
@@ -222,7 +222,7 @@ void Store::run_periodic_work() {
   record_absent_stalls();
   if (result || is_descriptor_or_memory_error(result.error())) return;
   if (result.error().code == ErrorCode::kNoSpace) {
-    disk_space_.release_ballast();
+    disk_space_.release_reserve_file();
   } else {
     record_failure(result.error());
   }

@@ -13,10 +13,10 @@ struct StoredVolume {
   bool is_removed = false;
 };
 
-Result<> parse_catalog_value(CatalogTable table, std::string_view value, StoredVolume& volume) {
-  if (table == CatalogTable::kRemoved) {
+Result<> parse_catalog_value(CatalogKeyspace table, std::string_view value, StoredVolume& volume) {
+  if (table == CatalogKeyspace::kRemoved) {
     volume.is_removed = true;
-  } else if (table == CatalogTable::kUsage) {
+  } else if (table == CatalogKeyspace::kUsage) {
     volume.usage = store::take_fixed<VolumeUsage>(value);
   } else if (!volume.metadata.ParseFromArray(value.data(), value.size())) {
     return make_error(ErrorCode::kCorrupt, "a volume's stored metadata is malformed");
@@ -50,19 +50,19 @@ Result<> Catalog::mark_salvaged_volumes(const pb::SalvageReport& salvage) {
     const StorageId id = volume->get_state().get_id();
     const store::KeyIndex& index = context_.store->get_index();
     if (volume->get_state().is_removed) {
-      const std::string key = make_catalog_key(CatalogTable::kRemoved, id);
+      const std::string key = make_catalog_key(CatalogKeyspace::kRemoved, id);
       TRY_ASSIGN(const auto progress, index.get(key));
       if (!progress) removals.put(key, {});
       continue;
     }
-    TRY_ASSIGN(const auto metadata, index.get(make_catalog_key(CatalogTable::kMetadata, id)));
-    TRY_ASSIGN(const auto usage, index.get(make_catalog_key(CatalogTable::kUsage, id)));
+    TRY_ASSIGN(const auto metadata, index.get(make_catalog_key(CatalogKeyspace::kMetadata, id)));
+    TRY_ASSIGN(const auto usage, index.get(make_catalog_key(CatalogKeyspace::kUsage, id)));
     // Without its usage, a volume would reuse inode numbers.
     const bool needs_repair =
         has_lost_keys(salvage, id) || (!usage && has_lost_keys(salvage, kCatalogPrefix));
     if (metadata && !needs_repair) continue;
     const bool has_lost_changes =
-        has_lost_keys(salvage, make_volume_range(id, VolumeTable::kChanges));
+        has_lost_keys(salvage, make_volume_range(id, VolumeKeyspace::kChanges));
     commits.submit(*volume, [=](Transaction& transaction) -> Result<> {
       pb::VolumeMetadata& rewritten = transaction.get_change_set().edit_metadata();
       if (!needs_repair) return {};
@@ -86,7 +86,8 @@ Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
   for (const StorageId id : salvage.prefixes()) {
     if (id != kCatalogPrefix && id != UINT64_MAX) stored_volumes.try_emplace(id);
   }
-  for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved}) {
+  for (const auto table :
+       {CatalogKeyspace::kMetadata, CatalogKeyspace::kUsage, CatalogKeyspace::kRemoved}) {
     TRY(store::for_each_key(context_.store->get_index(), make_catalog_range(table),
                             [&](const store::KeyValue& entry) {
                               return parse_catalog_value(
@@ -96,7 +97,7 @@ Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
   for (auto& [id, stored] : stored_volumes) {
     if (!stored.metadata.has_volume()) {
       TRY_ASSIGN(const auto copy, context_.store->get_index().get(make_metadata_copy_key(id)));
-      if (copy) TRY(parse_catalog_value(CatalogTable::kMetadata, *copy, stored));
+      if (copy) TRY(parse_catalog_value(CatalogKeyspace::kMetadata, *copy, stored));
     }
     const auto metadata = std::make_shared<const pb::VolumeMetadata>(std::move(stored.metadata));
     const VolumePtr volume = add_volume(id, {metadata, stored.usage}, /*is_stored=*/true);
@@ -109,7 +110,7 @@ Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
 
 Result<> Catalog::load_requests() {
   return store::for_each_key(
-      context_.store->get_index(), make_catalog_range(CatalogTable::kRequests),
+      context_.store->get_index(), make_catalog_range(CatalogKeyspace::kRequests),
       [&](const store::KeyValue& entry) -> Result<> {
         pb::ExecutedRequest record;
         if (!record.ParseFromString(entry.value))

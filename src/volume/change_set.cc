@@ -125,7 +125,7 @@ void ChangeSet::erase_old_version(const NodeVersion& version) {
 }
 
 void ChangeSet::remove_volume(VolumeState& volume) {
-  batch_.put(make_catalog_key(CatalogTable::kRemoved, volume.get_id()), {});
+  batch_.put(make_catalog_key(CatalogKeyspace::kRemoved, volume.get_id()), {});
   removed_volumes_.push_back(volume.shared_from_this());
 }
 
@@ -192,11 +192,11 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
   const StorageId id = state_.get_id();
   if (metadata_) {
     const std::string value = metadata_->SerializeAsString();
-    batch_.put(make_catalog_key(CatalogTable::kMetadata, id), value);
+    batch_.put(make_catalog_key(CatalogKeyspace::kMetadata, id), value);
     batch_.put(make_metadata_copy_key(id), value);
   }
   if (usage_ != initial_info_.usage)
-    batch_.put(make_catalog_key(CatalogTable::kUsage, id), as_bytes(usage_));
+    batch_.put(make_catalog_key(CatalogKeyspace::kUsage, id), as_bytes(usage_));
   for (pb::ExecutedRequest& record : request_records_) {
     record.set_storage_id(id);
     state_.get_context().requests.add_record(std::move(record), batch_);

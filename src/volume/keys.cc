@@ -29,19 +29,20 @@ NodeKey take_node(std::string_view& key) { return {InodeId{take_ordered(key)}, t
 
 }  // namespace
 
-std::string make_catalog_key(CatalogTable table, StorageId volume) {
+std::string make_catalog_key(CatalogKeyspace table, StorageId volume) {
   return make_key(kCatalogPrefix, table, {volume});
 }
 
 std::string make_metadata_copy_key(StorageId volume) {
-  return make_key(volume, VolumeTable::kMetadataCopy, {});
+  return make_key(volume, VolumeKeyspace::kMetadataCopy, {});
 }
 
 std::string make_request_key(SessionId session, uint64_t sequence) {
-  return make_key(kCatalogPrefix, CatalogTable::kRequests, {std::to_underlying(session), sequence});
+  return make_key(kCatalogPrefix, CatalogKeyspace::kRequests,
+                  {std::to_underlying(session), sequence});
 }
 
-store::KeyRange make_catalog_range(CatalogTable table) {
+store::KeyRange make_catalog_range(CatalogKeyspace table) {
   return store::make_prefix_range(make_key(kCatalogPrefix, table, {}));
 }
 
@@ -53,10 +54,10 @@ StorageId parse_catalog_key(std::string_view key) {
 std::string make_node_key(StorageId volume, const VersionKey& key) {
   const auto [inode, node] = key.node;
   if (key.node.is_record()) {
-    return make_key(volume, VolumeTable::kRecords,
+    return make_key(volume, VolumeKeyspace::kRecords,
                     {node - NodeKey::kFirstRecordNode, std::to_underlying(inode)});
   }
-  std::string result = make_key(volume, VolumeTable::kNodes, {std::to_underlying(inode), node});
+  std::string result = make_key(volume, VolumeKeyspace::kNodes, {std::to_underlying(inode), node});
   if (key.death_epoch == kLiveEpoch) {
     result.push_back(kLiveMarker);
   } else {
@@ -66,7 +67,7 @@ std::string make_node_key(StorageId volume, const VersionKey& key) {
 }
 
 VersionKey parse_node_key(std::string_view key) {
-  if (VolumeTable{take_table(key)} == VolumeTable::kRecords) {
+  if (VolumeKeyspace{take_table(key)} == VolumeKeyspace::kRecords) {
     const auto table = static_cast<RecordTable>(take_ordered(key));
     return {NodeKey::for_record(table, take_ordered(key))};
   }
@@ -80,7 +81,7 @@ store::KeyRange make_version_range(StorageId volume, NodeKey node, Epoch epoch) 
 }
 
 std::string make_change_key(StorageId volume, const VersionKey& key) {
-  return make_key(volume, VolumeTable::kChanges,
+  return make_key(volume, VolumeKeyspace::kChanges,
                   {key.death_epoch, std::to_underlying(key.node.inode), key.node.node});
 }
 
@@ -91,16 +92,16 @@ VersionKey parse_change_key(std::string_view key) {
 }
 
 store::KeyRange make_change_range(StorageId volume, Epoch after, Epoch last) {
-  return {make_key(volume, VolumeTable::kChanges, {after + 1}),
-          store::make_prefix_range(make_key(volume, VolumeTable::kChanges, {last})).end};
+  return {make_key(volume, VolumeKeyspace::kChanges, {after + 1}),
+          store::make_prefix_range(make_key(volume, VolumeKeyspace::kChanges, {last})).end};
 }
 
 store::KeyRange make_record_range(StorageId volume, RecordTable first, RecordTable end) {
-  return {make_key(volume, VolumeTable::kRecords, {std::to_underlying(first)}),
-          make_key(volume, VolumeTable::kRecords, {std::to_underlying(end)})};
+  return {make_key(volume, VolumeKeyspace::kRecords, {std::to_underlying(first)}),
+          make_key(volume, VolumeKeyspace::kRecords, {std::to_underlying(end)})};
 }
 
-store::KeyRange make_volume_range(StorageId volume, VolumeTable table) {
+store::KeyRange make_volume_range(StorageId volume, VolumeKeyspace table) {
   return store::make_prefix_range(make_key(volume, table, {}));
 }
 

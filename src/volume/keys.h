@@ -64,14 +64,24 @@ inline NodeKey get_owner_node(const store::BlobOwner& owner) {
   return {InodeId{owner[1]}, owner[2]};
 }
 
-enum class CatalogTable : char { kMetadata = 'M', kRequests = 'R', kUsage = 'U', kRemoved = 'X' };
-enum class VolumeTable : char { kChanges = 'C', kMetadataCopy = 'M', kNodes = 'N', kRecords = 'R' };
+enum class CatalogKeyspace : char {
+  kMetadata = 'M',
+  kRequests = 'R',
+  kUsage = 'U',
+  kRemoved = 'X'
+};
+enum class VolumeKeyspace : char {
+  kChanges = 'C',
+  kMetadataCopy = 'M',
+  kNodes = 'N',
+  kRecords = 'R'
+};
 
-std::string make_catalog_key(CatalogTable table, StorageId volume);
+std::string make_catalog_key(CatalogKeyspace table, StorageId volume);
 // Sorts with the volume's nodes, so that damage to the catalog does not cost the volume.
 std::string make_metadata_copy_key(StorageId volume);
 std::string make_request_key(SessionId session, uint64_t sequence);
-store::KeyRange make_catalog_range(CatalogTable table);
+store::KeyRange make_catalog_range(CatalogKeyspace table);
 StorageId parse_catalog_key(std::string_view key);
 
 std::string make_node_key(StorageId volume, const VersionKey& key);  // Of records too.
@@ -89,7 +99,7 @@ store::KeyRange make_change_range(StorageId volume, Epoch after, Epoch last);
 // The records of the tables in [first, end).
 store::KeyRange make_record_range(StorageId volume, RecordTable first, RecordTable end);
 
-store::KeyRange make_volume_range(StorageId volume, VolumeTable table);
+store::KeyRange make_volume_range(StorageId volume, VolumeKeyspace table);
 store::KeyRange make_volume_range(StorageId volume);  // All of its tables.
 
 }  // namespace cellfs::volume

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/background_work.h"
-#include "volume/check/survey.h"
+#include "volume/check/volume_scan.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
 #include "volume/version_cursor.h"
@@ -48,7 +48,7 @@ NodeDifferences::NodeDifferences(const Volume& volume, SnapshotPin base, Snapsho
       node_cursor_(
           volume.get_state().get_store().get_index(),
           {make_node_key(volume.get_state().get_id(), {NodeKey::for_inode(first_inode), 0}),
-           make_volume_range(volume.get_state().get_id(), VolumeTable::kNodes).end},
+           make_volume_range(volume.get_state().get_id(), VolumeKeyspace::kNodes).end},
           kScanPageKeyCount) {}
 
 Result<std::optional<NodeDifference>> NodeDifferences::read_next() {
@@ -145,8 +145,8 @@ bool NodeDifferences::is_visible(const NodeVersion& version, const SnapshotPin& 
 Result<std::vector<NodeKey>> NodeDifferences::compare_all_nodes() {
   for (const SnapshotPin& snapshot : {base_, target_}) {
     if (!snapshot) continue;
-    TRY_ASSIGN(const Survey survey, survey_volume(volume_, /*scrubs_data=*/false, snapshot));
-    for (const auto& [id, inode] : survey.inodes) {
+    TRY_ASSIGN(const VolumeScan scan, scan_volume(volume_, /*scrubs_data=*/false, snapshot));
+    for (const auto& [id, inode] : scan.inodes) {
       if (!inode.is_malformed && !inode.has_hidden_pages) continue;
       if (snapshot->id() >= volume_.get_info().metadata->first_comparable_epoch()) {
         return make_error(ErrorCode::kNeedsRepair, "inode {} of snapshot {} is damaged",

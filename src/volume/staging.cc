@@ -205,7 +205,7 @@ Result<bool> StagingRollback::run_step() {
       staging_ = changes.get_metadata().staging();
       const Epoch base = staging_->base_snapshot_id();
       range_ = base != 0 ? make_change_range(state.get_id(), base, kLiveEpoch)
-                         : make_volume_range(state.get_id(), VolumeTable::kNodes);
+                         : make_volume_range(state.get_id(), VolumeKeyspace::kNodes);
       return {};
     }));
     return staging_.has_value();

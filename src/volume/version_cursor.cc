@@ -9,7 +9,7 @@ constexpr size_t kMaxPageKeyCount = 512;
 }  // namespace
 
 VersionCursor::VersionCursor(const VolumeState& state)
-    : state_(&state), unread_range_(make_volume_range(state.get_id(), VolumeTable::kNodes)) {}
+    : state_(&state), unread_range_(make_volume_range(state.get_id(), VolumeKeyspace::kNodes)) {}
 
 Result<std::vector<NodeVersion>> VersionCursor::read_versions(NodeKey node, Epoch older,
                                                               Epoch newer) {

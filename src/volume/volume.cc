@@ -89,7 +89,7 @@ Result<pb::VolumeRecords> Volume::list_records(RecordTable table, uint64_t first
 
 Result<pb::VolumeRecords> Volume::export_records() const {
   TRY_ASSIGN(pb::VolumeRecords records,
-             load_records(*state_, make_volume_range(state_->get_id(), VolumeTable::kRecords)));
+             load_records(*state_, make_volume_range(state_->get_id(), VolumeKeyspace::kRecords)));
   for (pb::ExecutedRequest& request :
        state_->get_context().requests.list_records(state_->get_id())) {
     *records.add_requests() = std::move(request);

@@ -46,7 +46,7 @@ TABLE = [
     (SERVERS, "ShipCommitsWithCredit"),
     (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion ProbePrimary"),
     (OPERATORS, "RemoveVolume SetStandby SetStandbyDefault GetProtectionStatus"),
-    (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
+    (SERVERS, "ReportLoad ReportPositions RecoverPrincipals"),
     (OPERATORS, "ChangeTemporaryReplicas ApplyPlan"),
     (USERS, "IssueJobToken"),
     ({"gateway"}, "IssueGatewayToken"),

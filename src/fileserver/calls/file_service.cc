@@ -29,10 +29,11 @@ void break_callbacks(ServiceState& state, ObjectKey key, FileService::Callback o
 
 Result<std::unique_ptr<FileService>> FileService::create(const FileServiceOptions& options,
                                                          VolumeTable& volumes) {
-  TRY_ASSIGN(auto horizon, LeaseHorizon::open(options.runtime_directory / "lease_horizon"));
+  TRY_ASSIGN(auto max_lease_expiry,
+             MaxLeaseExpiry::open(options.runtime_directory / "lease_horizon"));
   TRY_ASSIGN(auto records, map_value<LeaseRecordFile>(options.runtime_directory / "leases-v1"));
-  return std::unique_ptr<FileService>(new FileService(
-      std::make_unique<ServiceState>(options, volumes, std::move(horizon), std::move(records))));
+  return std::unique_ptr<FileService>(new FileService(std::make_unique<ServiceState>(
+      options, volumes, std::move(max_lease_expiry), std::move(records))));
 }
 
 FileService::FileService(std::unique_ptr<ServiceState> service_state)
@@ -104,7 +105,7 @@ void FileService::recall_callbacks() {
   }
   state_->are_callbacks_recalled = true;
   state_->sessions.finish_recall();
-  state_->horizon.retract();
+  state_->max_lease_expiry.retract();
 }
 
 TimePoint FileService::get_inherited_lease_end() const {
@@ -112,7 +113,7 @@ TimePoint FileService::get_inherited_lease_end() const {
 }
 
 void FileService::inherit_leases(VolumeId volume, TimePoint service_end) {
-  state_->horizon.inherit(service_end + state_->lease_duration);
+  state_->max_lease_expiry.inherit(service_end + state_->lease_duration);
   state_->callbacks.get_recovery_hold().add_lease(
       {.volumes = std::vector{volume}, .expiry = service_end + state_->lease_duration});
 }

@@ -50,16 +50,17 @@ uint64_t compute_identity_digest(const auth::Identity& identity) {
 }
 
 ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-                           LeaseHorizon lease_horizon, std::shared_ptr<LeaseRecordFile> record_file)
+                           MaxLeaseExpiry lease_expiry,
+                           std::shared_ptr<LeaseRecordFile> record_file)
     : lease_duration(options.lease_duration),
       volumes(volume_table),
-      horizon(std::move(lease_horizon)),
+      max_lease_expiry(std::move(lease_expiry)),
       lease_record_file(std::move(record_file)),
       sessions(lease_duration, generate_random_id() / 2 + 1, &lease_records),
       open_files(generate_random_id() / 2, pauses),
       callbacks({.max_callback_count = options.max_callback_count,
-                 .recovery_end =
-                     horizon.recover(options.may_inherit_leases, lease_duration, Clock::now())}) {
+                 .recovery_end = max_lease_expiry.recover(options.may_inherit_leases,
+                                                          lease_duration, Clock::now())}) {
   for (const InheritedLease& lease : lease_records.get_inherited_leases())
     callbacks.get_recovery_hold().add_lease(lease);
   callbacks.get_recovery_hold().expire_leases(Clock::now());
@@ -120,7 +121,7 @@ bool ServiceState::delays_other_writers(const rpc::Call& call, VolumeId volume) 
 
 void ServiceState::record_lease(const Session& session, TimePoint now) {
   if (session.has_unrecorded_lease() && !are_callbacks_recalled) {
-    horizon.extend(now + lease_duration);
+    max_lease_expiry.extend(now + lease_duration);
   }
 }
 

@@ -8,7 +8,7 @@
 #include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/file_service.h"
 #include "fileserver/calls/file_waiters.h"
-#include "fileserver/calls/lease_horizon.h"
+#include "fileserver/calls/max_lease_expiry.h"
 #include "fileserver/calls/orphan_collector.h"
 #include "fileserver/calls/pending_names.h"
 #include "fileserver/calls/recent_writers.h"
@@ -18,12 +18,12 @@
 
 namespace cellfs::fileserver {
 
-// Further sessions that cache read-write volumes are covered by the LeaseHorizon.
+// Further sessions that cache read-write volumes are covered by the MaxLeaseExpiry.
 using LeaseRecordFile = std::array<LeaseRecord, 32'768>;
 
 struct ServiceState {
   ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-               LeaseHorizon lease_horizon, std::shared_ptr<LeaseRecordFile> record_file);
+               MaxLeaseExpiry lease_expiry, std::shared_ptr<LeaseRecordFile> record_file);
 
   // These run on the call's loop. They bind the session to the call's connection and identity.
   std::shared_ptr<Session> open_session(const rpc::Call& call);
@@ -49,7 +49,7 @@ struct ServiceState {
   const Duration lease_duration;
   const TimePoint start_time = Clock::now();
   VolumeTable& volumes;
-  LeaseHorizon horizon;
+  MaxLeaseExpiry max_lease_expiry;
   const std::shared_ptr<LeaseRecordFile> lease_record_file;
   LeaseRecordTable lease_records{*lease_record_file, lease_duration, start_time};
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.

@@ -33,7 +33,7 @@ std::string describe_outcome(const LocalVolume& local, const Action& action,
     return fmt::format("volume {} has failed over to this server", local.get_name());
   }
   const Error& error = result.error();
-  if (action.lane == Lane::kTransfer) {
+  if (action.slot == ActionSlot::kTransfer) {
     if (error.code == ErrorCode::kBusy || error.code == ErrorCode::kCancelled) return {};
     return fmt::format("cannot fill the standby of volume {}: {}", local.get_name(), error.message);
   }
@@ -79,7 +79,7 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
       return;
     case ActionKind::kStartShipping:
       volume.mirrored->get_mirror().make_synchronous();
-      return shipper_.start_shipment(volume.mirrored->shipment);
+      return shipper_.start_stream(volume.mirrored->stream);
     case ActionKind::kAdvanceBase:
       spawn_task(advance_standby_base(context_, local.read_write), ignore_result);
       return;
@@ -108,7 +108,7 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
           log_.add_record(result ? LogLevel::kInfo : LogLevel::kWarning,
                           {std::to_underlying(action.kind), code}, std::move(text));
         }
-        deliver_event(volume, ActionEnded{*action.lane, std::move(result)});
+        deliver_event(volume, ActionEnded{*action.slot, std::move(result)});
       });
   }
 }
@@ -152,7 +152,7 @@ Task<Result<>> ControllerHost::run_local_action(ControlledVolume& volume, const 
     case ActionKind::kDemote:
       co_return co_await demote_copy(volume);
     case ActionKind::kMarkRolledBack:
-      CO_TRY(co_await run_step(context_, local, Step::kMarkRolledBack, local.get_facts()));
+      CO_TRY(co_await run_step(context_, local, Step::kMarkRolledBack, local.get_status()));
       co_return {};
     case ActionKind::kPropose:
       co_return co_await propose_change(local, action.proposal);
@@ -170,7 +170,8 @@ Task<Result<>> ControllerHost::run_local_action(ControlledVolume& volume, const 
       co_return co_await drop_standby_copy(local);
     default:
       CHECK(action.kind == ActionKind::kRunStep);
-      co_return co_await jobs_.run_planned_step(local, action.step, action.lane == Lane::kReplica);
+      co_return co_await jobs_.run_planned_step(local, action.step,
+                                                action.slot == ActionSlot::kReplica);
   }
 }
 
@@ -204,8 +205,8 @@ Task<Result<PeerReply>> ControllerHost::run_fill(ControlledVolume& volume, const
       MirroredVolume{.id = local.id,
                      .term = action.term,
                      .copy = copy,
-                     .shipment = shipper_.create_shipment(local.id, target.attachment_id,
-                                                          {action.server, std::move(address)})});
+                     .stream = shipper_.create_stream(local.id, target.attachment_id,
+                                                      {action.server, std::move(address)})});
   CO_TRY(co_await fill_standby(context_, local, target, mirrored, action.needs_full_copy));
   volume.prefilled_server.clear();
   volume.mirror_link = link;
@@ -219,7 +220,7 @@ Task<Result<>> ControllerHost::pair_copy(ControlledVolume& volume) {
   local.standby_lease_expiry = volume.mirror_link->get_lease_expiry();
   return context_.volumes.commit_state(local, mirrored.copy, [mirrored](pb::CopyState& state) {
     mark_paired(state, mirrored.term, *mirrored.copy.partition);
-    state.mutable_paired_standby()->set_server(mirrored.shipment->standby.name);
+    state.mutable_paired_standby()->set_server(mirrored.stream->standby.name);
     state.mutable_paired_standby()->set_store_id(mirrored.standby_store.store_id());
   });
 }
@@ -249,7 +250,7 @@ void ControllerHost::detach_mirror(ControlledVolume& volume, bool is_acknowledge
   const std::shared_ptr<MirroredVolume> mirrored = std::move(volume.mirrored);
   if (!mirrored) return;
   std::exchange(volume.mirror_link, nullptr)->remove_volume(mirrored);
-  mirrored->shipment->is_active = false;
+  mirrored->stream->is_active = false;
   mirrored->get_mirror().detach(is_acknowledgeable);
 }
 
@@ -278,7 +279,7 @@ Task<Result<>> ControllerHost::demote_copy(ControlledVolume& volume) {
   stop_serving(volume);
   // The standby may reach neither the database nor this server.
   if (mirrored && local.entry && local.entry->promoted_term() == mirrored->term) {
-    spawn_task(announce_service_end(volume, mirrored->shipment->standby.name, *local.entry,
+    spawn_task(announce_service_end(volume, mirrored->stream->standby.name, *local.entry,
                                     /*is_stop_known=*/false));
   }
   // A tool would keep renewing its claim, which blocks mutations if the volume returns.

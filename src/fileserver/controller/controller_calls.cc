@@ -37,7 +37,7 @@ Task<Result<ScopeGuard>> ControllerHost::impose_demand(VolumeId id, uint64_t job
   });
   schedule_volume(*volume);
   const auto is_met = [&] {
-    if (volume->controller.is_running(Lane::kTransfer)) return false;
+    if (volume->controller.is_running(ActionSlot::kTransfer)) return false;
     return demand == JobDemand::kNoFill || (!volume->mirrored && !local.standby_lease_expiry &&
                                             !local.entry->standby().is_in_sync() &&
                                             !(local.is_paired() && local.read_write.is_usable()));

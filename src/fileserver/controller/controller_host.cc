@@ -15,7 +15,7 @@ constexpr size_t kStepBatchSize = 256;  // Between two polls of the loop.
 constexpr size_t kResyncBatchSize = 16;
 
 MirrorStatus describe_mirror(const MirroredVolume& mirrored, const LocalVolume& local) {
-  if (mirrored.get_mirror().has_failed() || mirrored.shipment->is_overdue ||
+  if (mirrored.get_mirror().has_failed() || mirrored.stream->is_overdue ||
       local.read_write.volume != mirrored.copy.volume) {
     return MirrorStatus::kFailed;
   }
@@ -153,23 +153,23 @@ void ControllerHost::update_fill_link(ControlledVolume& volume) {
 Observation ControllerHost::observe_volume(ControlledVolume& volume) {
   const LocalVolume& local = volume.local;
   const pb::VolumeEntry* const entry = local.entry.get();
-  const VolumeFacts facts = jobs_.collect_facts(local);
+  const LocalVolumeStatus local_status = jobs_.collect_local_status(local);
   Observation observation{
       .now = Clock::now(),
       .entry = entry,
       .confirmation_time = location_.get_current_time(),
       .vouch_generation = entries_.get_vouch_generation(),
-      .is_imported = facts.is_unlisted || (entry && entry->exported_incarnation() != 0),
+      .is_imported = local_status.is_unlisted || (entry && entry->exported_incarnation() != 0),
       .is_saving_entry = location_.get_cache().is_saving(local.id),
       .is_returning_entries = entries_.awaits_reported_entries(),
       .has_fill_lease = volume.fill_link && volume.fill_link->has_lease(),
       .has_fill_permit = fill_queue_.has_permit(local.id),
       .demand = volume.demands.empty() ? JobDemand::kNone : *volume.demands.rbegin(),
-      .job_step = jobs_.plan_step(local, facts, /*is_replica=*/false),
-      .replica_step = jobs_.plan_step(local, facts, /*is_replica=*/true),
+      .job_step = jobs_.plan_step(local, local_status, /*is_replica=*/false),
+      .replica_step = jobs_.plan_step(local, local_status, /*is_replica=*/true),
       .transfer_count = local.transfer_count};
   if (local.read_write) {
-    observation.read_write = describe_copy(local, *facts.read_write, local.read_write);
+    observation.read_write = describe_copy(local, *local_status.read_write, local.read_write);
     observation.needs_base_space =
         observation.read_write->is_disk_full && needs_standby_base_space(local.read_write);
     // If both stop, the standby can still take over after the next start.
@@ -184,10 +184,10 @@ Observation ControllerHost::observe_volume(ControlledVolume& volume) {
         volume.mirror_link->get_stall_duration(volume.mirrored->standby_store.store_id());
   }
   if (local.standby) {
-    observation.standby = describe_copy(local, *facts.standby, local.standby);
+    observation.standby = describe_copy(local, *local_status.standby, local.standby);
     observation.standby->is_disk_stalled = copies_.has_stalled_copy(local);
     observation.is_proven_by_runtime_directory = local.standby.partition->is_proven_current_since(
-        facts.standby->state.paired_start_position());
+        local_status.standby->state.paired_start_position());
     observation.grant_expiry = copies_.get_grantor(local.id).get_expiry();
     observation.silence_time = get_silence_time(local.id, observation.now);
     observation.is_primary_retired = entry && context_.peers.is_retired(entry->store_id());
@@ -196,11 +196,12 @@ Observation ControllerHost::observe_volume(ControlledVolume& volume) {
   return observation;
 }
 
-CopyStatus ControllerHost::describe_copy(const LocalVolume& local, const CopyFacts& facts,
+CopyStatus ControllerHost::describe_copy(const LocalVolume& local,
+                                         const LocalCopyStatus& local_status,
                                          const StoredCopy& copy) const {
-  CopyStatus status{.paired_term = facts.state.paired_term(),
-                    .store_id = facts.store_id,
-                    .is_intact = is_pairable(facts),
+  CopyStatus status{.paired_term = local_status.state.paired_term(),
+                    .store_id = local_status.store_id,
+                    .is_intact = is_pairable(local_status),
                     .is_disk_stalled = copy.partition->is_stalled(),
                     .is_disk_full = copy.partition->is_nearly_full()};
   if (!local.entry) return status;
@@ -212,12 +213,13 @@ CopyStatus ControllerHost::describe_copy(const LocalVolume& local, const CopyFac
         context_.peers.is_retired(is_promoted ? get_former_primary(entry).store_id()
                                               : entry.store_id());
   } else if (status.paired_term != 0) {
-    const pb::StandbyEntry* const standby = find_paired_standby(entry, facts.state);
+    const pb::StandbyEntry* const standby = find_paired_standby(entry, local_status.state);
     status.is_peer_lost = standby == nullptr || context_.peers.is_retired(standby->store_id());
   } else {
     // A job's step is about to take a superseded copy offline, or to discard a failed restore.
-    status.is_intact &= facts.get_incarnation() == entry.incarnation() &&
-                        facts.store_id == entry.store_id() && !facts.metadata->has_staging();
+    status.is_intact &= local_status.get_incarnation() == entry.incarnation() &&
+                        local_status.store_id == entry.store_id() &&
+                        !local_status.metadata->has_staging();
   }
   return status;
 }

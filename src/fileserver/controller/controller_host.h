@@ -97,7 +97,7 @@ class ControllerHost final : public StandbyControl {
   std::string summarize_conditions(TimePoint now);
   void update_fill_link(ControlledVolume& volume);
   Observation observe_volume(ControlledVolume& volume);
-  CopyStatus describe_copy(const LocalVolume& local, const CopyFacts& facts,
+  CopyStatus describe_copy(const LocalVolume& local, const LocalCopyStatus& local_status,
                            const StoredCopy& copy) const;
   TimePoint get_silence_time(VolumeId id, TimePoint now);
 

@@ -191,13 +191,13 @@ void EntryTracker::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     // This server's report of a later lost state is under way.
-    if (cached.entry && entry->lost_generation() != 0 &&
-        entry->lost_generation() < client::get_original_generation(*cached.entry)) {
+    if (cached.entry && entry->pre_recovery_generation() != 0 &&
+        entry->pre_recovery_generation() < client::get_original_generation(*cached.entry)) {
       return;
     }
     // The volume left this server after that state, whose job must not run again.
-    if (entry->lost_generation() != 0 &&
-        entry->lost_generation() < get_drop_generation_before_vouch(id)) {
+    if (entry->pre_recovery_generation() != 0 &&
+        entry->pre_recovery_generation() < get_drop_generation_before_vouch(id)) {
       return;
     }
     tracked.min_generation = entry->generation();

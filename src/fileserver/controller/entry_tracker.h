@@ -18,7 +18,7 @@ struct TrackedVolume {
   LocalVolume* local = nullptr;
   uint64_t min_generation = 0;     // Of an entry that is not obsolete.
   uint64_t cell_incarnation = 0;   // In which the database last mentioned the volume.
-  bool is_unlisted = false;        // See VolumeFacts.
+  bool is_unlisted = false;        // See LocalVolumeStatus.
   uint64_t verified_store_id = 0;  // Of the read-write copy, if an entry has named that store.
   // The last job that an entry has named, if its snapshot can be a release only as `last_release`.
   uint64_t accounted_job_id = 0;

@@ -69,10 +69,10 @@ struct Observation {
   uint64_t transfer_count = 0;  // See LocalVolume.
 };
 
-// Each runs one action at a time and reports its end, so no lane waits behind another. In
+// Each runs one action at a time and reports its end, so no slot waits behind another. In
 // particular, an eviction never waits behind a transfer or a mirrored commit.
-enum class Lane { kRole, kTransfer, kProposal, kJob, kReplica };
-inline constexpr size_t kLaneCount = 5;
+enum class ActionSlot { kRole, kTransfer, kProposal, kJob, kReplica };
+inline constexpr size_t kSlotCount = 5;
 
 enum class ActionKind {
   kNone,
@@ -93,26 +93,26 @@ enum class ActionKind {
   kEndInheritedLeases,
   kHoldAcknowledgements,
   kReleaseAcknowledgements,
-  // Lane::kRole.
+  // ActionSlot::kRole.
   kPair,
   kUnpair,  // Detaches the mirror, and serves alone.
   kDemote,
   kMarkRolledBack,
   kComparePositions,
-  kPropose,  // Also on Lane::kProposal.
+  kPropose,  // Also on ActionSlot::kProposal.
   kAnnouncePromotion,
   kActivate,
   kDropStandby,
-  // Lane::kTransfer.
+  // ActionSlot::kTransfer.
   kFill,      // Ends with an asynchronous mirror.
   kFillNext,  // Copies snapshots to the entry's next_standby_server.
-  // Lane::kJob and Lane::kReplica.
+  // ActionSlot::kJob and ActionSlot::kReplica.
   kRunStep,
 };
 
 struct Action {
   ActionKind kind = ActionKind::kNone;
-  std::optional<Lane> lane = {};  // If present, the host must send ActionEnded.
+  std::optional<ActionSlot> slot = {};  // If present, the host must send ActionEnded.
   size_t retry_count = 0;
   uint64_t term = 0;
   std::string server = {};            // Of a fill.
@@ -135,7 +135,7 @@ struct PeerReply {
 struct ObservationChanged {};  // Or Decision::wake_time has come.
 struct ClaimEnded {};          // A job's step that has failed may succeed now.
 struct ActionEnded {
-  Lane lane{};
+  ActionSlot slot{};
   Result<PeerReply> result;
 };
 struct PairingRegistered {

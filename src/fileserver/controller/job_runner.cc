@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kSupersededRetention = 20s;  // See FileService::list_releases_in_use.
 constexpr Duration kProgressInterval = 1s;
 
-pb::CopyReport make_copy_report(const CopyFacts& copy, bool is_displaced) {
+pb::CopyReport make_copy_report(const LocalCopyStatus& copy, bool is_displaced) {
   const pb::VolumeMetadata& metadata = *copy.metadata;
   pb::CopyReport report;
   report.set_job_id(copy.state.job_id());
@@ -47,10 +47,10 @@ void JobRunner::start() {
 }
 
 Task<Result<>> JobRunner::run_planned_step(LocalVolume& local, Step step, bool is_replica) {
-  VolumeFacts facts = collect_facts(local);
+  LocalVolumeStatus local_status = collect_local_status(local);
   // An action of the same decision may have changed the copies.
-  if (plan_step(local, facts, is_replica) != step) co_return {};
-  Result<> result = co_await execute_step(local, step, std::move(facts));
+  if (plan_step(local, local_status, is_replica) != step) co_return {};
+  Result<> result = co_await execute_step(local, step, std::move(local_status));
   if (!result && step == Step::kCatchUp) {
     local.catch_up_problem = result.error().message;
     local.catch_up_failure_time = Clock::now();
@@ -58,13 +58,14 @@ Task<Result<>> JobRunner::run_planned_step(LocalVolume& local, Step step, bool i
   co_return result;
 }
 
-Task<Result<>> JobRunner::execute_step(LocalVolume& local, Step step, VolumeFacts facts) {
+Task<Result<>> JobRunner::execute_step(LocalVolume& local, Step step,
+                                       LocalVolumeStatus local_status) {
   if (step == Step::kRetainCopy) co_return co_await retain_displaced_copy(local);
   if (step == Step::kOfferCopy) co_return co_await offer_copy(local);
   const bool is_transfer = step == Step::kRelease || step == Step::kCopyToTarget;
   const uint64_t previous_release = local.entry ? local.entry->release() : 0;
   if (is_transfer) transferring_.insert(&local);
-  StepResult outcome = co_await run_step(context_, local, step, std::move(facts));
+  StepResult outcome = co_await run_step(context_, local, step, std::move(local_status));
   if (is_transfer) transferring_.erase(&local);
   CO_TRY_ASSIGN(auto completion, std::move(outcome));
   if (!completion) co_return {};
@@ -82,7 +83,8 @@ Task<Result<>> JobRunner::execute_step(LocalVolume& local, Step step, VolumeFact
   // has left this server from one that the imported database has yet to adopt. An entry that
   // has returned after a vouch needs the report again.
   const auto has_returned = [&] {
-    return local.entry->lost_generation() != 0 && local.entry->generation() > reported_generation;
+    return local.entry->pre_recovery_generation() != 0 &&
+           local.entry->generation() > reported_generation;
   };
   while (local.entry && local.entry->job().id() == completion->job_id() && !has_returned())
     co_await entries_.get_volume(local.id).changed.wait_until(context_.loop);
@@ -92,7 +94,7 @@ Task<Result<>> JobRunner::execute_step(LocalVolume& local, Step step, VolumeFact
 Task<Result<>> JobRunner::retain_displaced_copy(LocalVolume& local) {
   const StoredCopy copy = local.find_displaced_copy();
   const pb::VolumeResult result =
-      co_await link_.report_copy(make_copy_report(copy.get_facts(), /*is_displaced=*/true));
+      co_await link_.report_copy(make_copy_report(copy.get_status(), /*is_displaced=*/true));
   CO_TRY(co_await context_.volumes.reassign_copy(local, copy, result.volume()));
   entries_.apply_entry(VolumeId{result.volume().id()}, &result.volume());
   co_return {};
@@ -118,7 +120,7 @@ bool JobRunner::can_keep_incarnation(const LocalVolume& local) const {
 }
 
 Task<Result<>> JobRunner::offer_copy(LocalVolume& local) {
-  pb::CopyReport report = make_copy_report(local.read_write.get_facts(), /*is_displaced=*/false);
+  pb::CopyReport report = make_copy_report(local.read_write.get_status(), /*is_displaced=*/false);
   report.set_keeps_incarnation(can_keep_incarnation(local));
   // Read-only copies may already serve this release, so its number must keep its snapshot.
   const auto [job_id, release] = entries_.get_volume(local.id).last_release;
@@ -135,10 +137,10 @@ Task<Result<>> JobRunner::offer_copy(LocalVolume& local) {
   co_return {};
 }
 
-Step JobRunner::plan_step(const LocalVolume& local, const VolumeFacts& facts,
+Step JobRunner::plan_step(const LocalVolume& local, const LocalVolumeStatus& local_status,
                           bool is_replica) const {
   const std::string& server = context_.self.name;
-  if (is_replica) return plan_replica_step(server, local.entry.get(), facts);
+  if (is_replica) return plan_replica_step(server, local.entry.get(), local_status);
   // A lagging member could show a job that an earlier process has finished.
   if (link_.get_current_time() == TimePoint{}) {
     const bool has_handed_off = local.entry && local.read_write.is_usable() &&
@@ -147,7 +149,7 @@ Step JobRunner::plan_step(const LocalVolume& local, const VolumeFacts& facts,
     return has_handed_off ? Step::kRepeatHandoff : Step::kNone;
   }
   if (is_awaiting_partition(local)) return Step::kNone;
-  return plan_volume_step(server, local.entry.get(), facts);
+  return plan_volume_step(server, local.entry.get(), local_status);
 }
 
 // An earlier process may have done the job's work on a partition that is not open yet.
@@ -159,45 +161,47 @@ bool JobRunner::is_awaiting_partition(const LocalVolume& local) const {
   return context_.opening_partition_count > 0 && !job.is_cancel_requested();
 }
 
-VolumeFacts JobRunner::collect_facts(const LocalVolume& local) const {
+LocalVolumeStatus JobRunner::collect_local_status(const LocalVolume& local) const {
   const TimePoint now = Clock::now();
-  VolumeFacts facts = local.get_facts();
-  facts.is_claimed = context_.claims.is_claimed(local.id) || local.write_block_count > 0;
-  facts.is_restore_abandoned = now >= local.restore_deadline;
+  LocalVolumeStatus local_status = local.get_status();
+  local_status.is_claimed = context_.claims.is_claimed(local.id) || local.write_block_count > 0;
+  local_status.is_restore_abandoned = now >= local.restore_deadline;
   if (local.entry && local.entry->has_job()) {
     const auto [job_id, partition] = local.uncertain_commit;
-    facts.has_uncertain_commit = job_id == local.entry->job().id() && !partition->is_retired();
-    facts.is_source_lost = context_.peers.is_retired(local.entry->store_id()) &&
-                           context_.volumes.are_all_stores_known();
+    local_status.has_uncertain_commit =
+        job_id == local.entry->job().id() && !partition->is_retired();
+    local_status.is_source_lost = context_.peers.is_retired(local.entry->store_id()) &&
+                                  context_.volumes.are_all_stores_known();
   }
-  facts.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
-  facts.is_unlisted = entries_.get_volume(local.id).is_unlisted;
+  local_status.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
+  local_status.is_unlisted = entries_.get_volume(local.id).is_unlisted;
   // Clients cannot renew their holds while the read-write copy refuses calls.
   const auto awaits_renewals = [&] {
     return local.is_withheld ||
            (local.standby_lease_expiry && now >= local.standby_lease_expiry->load()) ||
            context_.files.is_in_grace_period(local.id);
   };
-  if (facts.read_write) {
+  if (local_status.read_write) {
     for (const auto& [label, snapshot] :
-         list_labels(*facts.read_write->metadata, kHeldLabelPrefix)) {
+         list_labels(*local_status.read_write->metadata, kHeldLabelPrefix)) {
       if (context_.files.is_snapshot_in_use(local.id, snapshot) || awaits_renewals())
-        facts.read_write->snapshots_in_use.insert(snapshot);
+        local_status.read_write->snapshots_in_use.insert(snapshot);
     }
   }
-  if (local.supersession_times.empty()) return facts;
+  if (local.supersession_times.empty()) return local_status;
   const std::vector<uint64_t> held = context_.files.list_releases_in_use(local.id);
   const TimePoint hold_time =
       context_.files.get_pauses().subtract_pauses(now, kSupersededRetention);
   for (const auto& [key, time] : local.supersession_times) {
     const auto [is_replica, release] = key;
-    std::optional<CopyFacts>& copy = is_replica ? facts.replica : facts.read_write;
+    std::optional<LocalCopyStatus>& copy =
+        is_replica ? local_status.replica : local_status.read_write;
     if (copy && (hold_time - time < kSupersededRetention ||
                  std::ranges::binary_search(held, release) || (!is_replica && awaits_renewals()))) {
       copy->releases_in_use.insert(release);
     }
   }
-  return facts;
+  return local_status;
 }
 
 void JobRunner::report_release(const LocalVolume& local) {

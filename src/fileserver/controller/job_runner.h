@@ -1,5 +1,5 @@
-// Connects jobs/plan.h and jobs/steps.h to the location database: it supplies their facts, and
-// reports their results and progress. Used only on the manager's loop.
+// Connects jobs/plan.h and jobs/steps.h to the location database: it supplies their local status,
+// and reports their results and progress. Used only on the manager's loop.
 #pragma once
 
 #include "fileserver/controller/entry_tracker.h"
@@ -13,15 +13,16 @@ class JobRunner {
       : context_(context), link_(link), entries_(entries) {}
 
   void start();
-  VolumeFacts collect_facts(const LocalVolume& local) const;
-  Step plan_step(const LocalVolume& local, const VolumeFacts& facts, bool is_replica) const;
+  LocalVolumeStatus collect_local_status(const LocalVolume& local) const;
+  Step plan_step(const LocalVolume& local, const LocalVolumeStatus& local_status,
+                 bool is_replica) const;
   // Does nothing if the plan has changed. If the step ends a job, it returns once the entry has.
   Task<Result<>> run_planned_step(LocalVolume& local, Step step, bool is_replica);
   // Tells the database if the read-only copy has another release than the entry says.
   void report_release(const LocalVolume& local);
 
  private:
-  Task<Result<>> execute_step(LocalVolume& local, Step step, VolumeFacts facts);
+  Task<Result<>> execute_step(LocalVolume& local, Step step, LocalVolumeStatus local_status);
   Task<Result<>> retain_displaced_copy(LocalVolume& local);
   bool can_keep_incarnation(const LocalVolume& local) const;
   Task<Result<>> offer_copy(LocalVolume& local);

@@ -107,7 +107,7 @@ Task<std::optional<pb::ServerEntry>> LocationLink::fetch_registration() {
 
 Task<> LocationLink::report_positions() {
   std::string previous_report;
-  uint64_t returned_generation = 0;
+  uint64_t recovered_generation = 0;
   for (TimePoint next_time{};; co_await context_.loop.sleep_for(kPositionCheckInterval)) {
     pb::ReportPositions::Request report;
     pb::Freshness& position = *report.mutable_last_position() = cache_.get_position();
@@ -120,8 +120,8 @@ Task<> LocationLink::report_positions() {
       position = directory_position;
     }
     if (copies_.empty())
-      returned_generation = std::min(position_.second, directory_position.applied_index());
-    report.set_returned_generation(returned_generation);
+      recovered_generation = std::min(position_.second, directory_position.applied_index());
+    report.set_recovered_generation(recovered_generation);
     for (const ServedPartition* partition : context_.volumes.get_partitions())
       *report.add_stores() = partition->make_position_entry();
     const TimePoint now = Clock::now();

@@ -32,10 +32,10 @@ Action VolumeController::Transition::plan(const Filling& filling) {
 Action VolumeController::Transition::plan(const Primary& primary) {
   if (entry_.standby().is_in_sync() && is_mirroring(primary.pairing) &&
       !primary.filled_server.empty() && primary.filled_server == entry_.next_standby_server() &&
-      observation_.has_fill_lease && !get_lane(Lane::kProposal).is_running) {
+      observation_.has_fill_lease && !get_slot(ActionSlot::kProposal).is_running) {
     Action action = make_proposal(pb::STANDBY_CHANGE_SWITCH);
     action.proposal.set_next_standby_server(primary.filled_server);
-    try_start(Lane::kProposal, std::move(action));
+    try_start(ActionSlot::kProposal, std::move(action));
   }
   return plan_paired(primary.pairing);
 }
@@ -45,10 +45,10 @@ Action VolumeController::Transition::plan(const Resigning& resigning) {
   if (resigning.pairing.term != entry_.standby_term() || !entry_.standby().is_in_sync())
     return plan_paired(resigning.pairing);
   // A proposal cannot be withdrawn, and its reason may end before a majority returns. It has its
-  // own lane, because the standby's announcement can precede the reply.
-  if (!get_lane(Lane::kProposal).is_running &&
+  // own slot, because the standby's announcement can precede the reply.
+  if (!get_slot(ActionSlot::kProposal).is_running &&
       (resigning.has_stopped_serving || is_confirmed_since(resigning.start_time))) {
-    try_start(Lane::kProposal, make_proposal(pb::STANDBY_CHANGE_PROMOTE));
+    try_start(ActionSlot::kProposal, make_proposal(pb::STANDBY_CHANGE_PROMOTE));
   }
   return {};
 }
@@ -133,16 +133,16 @@ void VolumeController::Transition::review_planned_catch_up() {
 
 void VolumeController::Transition::run_transfer() {
   std::optional<Action> transfer = plan_transfer();
-  LaneState& lane = get_lane(Lane::kTransfer);
+  SlotState& slot = get_slot(ActionSlot::kTransfer);
   FillHistory& history = controller_.fill_history_;
-  bool needs_permit = lane.is_running;
-  if (lane.is_running) {
-    const bool is_needed = transfer && transfer->kind == lane.kind && transfer->term == lane.term &&
+  bool needs_permit = slot.is_running;
+  if (slot.is_running) {
+    const bool is_needed = transfer && transfer->kind == slot.kind && transfer->term == slot.term &&
                            transfer->server == controller_.transfer_server_;
     if (!is_needed && !std::exchange(controller_.transfer_server_, {}).empty())
       emit(ActionKind::kCancelTransfer);
   } else if (transfer && observation_.demand == JobDemand::kNone &&
-             !get_lane(Lane::kRole).is_running) {
+             !get_slot(ActionSlot::kRole).is_running) {
     history.observe_target(transfer->server, transfer->term, observation_.has_fill_lease, now_);
     needs_permit = observation_.has_fill_lease && now_ >= history.get_next_fill_time();
     if (now_ < history.get_next_fill_time()) wake_at(history.get_next_fill_time());
@@ -159,10 +159,10 @@ void VolumeController::Transition::run_transfer() {
       is_owner() && observation_.read_write && !observation_.read_write->is_disk_stalled;
   if (std::exchange(controller_.has_requested_permit_, needs_permit) != needs_permit)
     emit(needs_permit ? ActionKind::kRequestFillPermit : ActionKind::kReleaseFillPermit);
-  if (needs_permit && observation_.has_fill_permit && !lane.is_running) {
+  if (needs_permit && observation_.has_fill_permit && !slot.is_running) {
     controller_.transfer_server_ = transfer->server;
-    lane = {};  // The history has spaced the attempts.
-    try_start(Lane::kTransfer, *std::move(transfer));
+    slot = {};  // The history has spaced the attempts.
+    try_start(ActionSlot::kTransfer, *std::move(transfer));
   }
   if (auto* const primary = std::get_if<Primary>(&role_)) advance_base(*primary);
 }
@@ -191,7 +191,7 @@ std::optional<Action> VolumeController::Transition::plan_transfer() {
 
 void VolumeController::Transition::advance_base(Primary& primary) {
   if (observation_.mirror != MirrorStatus::kInSync || !is_mirroring(primary.pairing) ||
-      get_lane(Lane::kTransfer).is_running) {
+      get_slot(ActionSlot::kTransfer).is_running) {
     return;
   }
   const Duration interval = observation_.needs_base_space ? kFullDiskBaseInterval : kBaseInterval;
@@ -204,7 +204,7 @@ void VolumeController::Transition::advance_base(Primary& primary) {
                                                 : primary.base_time + interval);
 }
 
-void VolumeController::Transition::end_transfer(const LaneState& lane,
+void VolumeController::Transition::end_transfer(const SlotState& slot,
                                                 const Result<PeerReply>& result) {
   std::string server = std::exchange(controller_.transfer_server_, {});
   if (server.empty() || (!result && result.error().code == ErrorCode::kCancelled)) return;
@@ -213,10 +213,10 @@ void VolumeController::Transition::end_transfer(const LaneState& lane,
   if (!result) return;
   auto* const filling = std::get_if<Filling>(&role_);
   auto* const primary = std::get_if<Primary>(&role_);
-  if (lane.kind == ActionKind::kFill && filling && filling->term == lane.term) {
+  if (slot.kind == ActionKind::kFill && filling && filling->term == slot.term) {
     filling->has_mirror = true;
     filling->peer_store = result->store;
-  } else if (lane.kind == ActionKind::kFillNext && primary && primary->pairing.term == lane.term) {
+  } else if (slot.kind == ActionKind::kFillNext && primary && primary->pairing.term == slot.term) {
     primary->filled_server = std::move(server);
     primary->base_time = now_;
   }

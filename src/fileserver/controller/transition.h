@@ -20,7 +20,7 @@ class VolumeController::Transition {
   Decision run(const Event& event) &&;
 
  private:
-  // volume_controller.cc: events, lanes and jobs.
+  // volume_controller.cc: events, slots and jobs.
   void handle_event(const ObservationChanged& /*event*/) {}
   void handle_event(const ClaimEnded& event);
   void handle_event(const ActionEnded& event);
@@ -30,11 +30,11 @@ class VolumeController::Transition {
   void handle_event(const StandbyDamaged& event);
   void update_role();
   void run_role();
-  void run_job(Lane lane, Step step, Confirmation& confirmation);
-  bool try_start(Lane lane, Action action);
+  void run_job(ActionSlot slot, Step step, Confirmation& confirmation);
+  bool try_start(ActionSlot slot, Action action);
   void emit(ActionKind kind) { decision_.actions.push_back({.kind = kind}); }
   void wake_at(TimePoint time) { decision_.wake_time = std::min(decision_.wake_time, time); }
-  LaneState& get_lane(Lane lane) { return controller_.lanes_[std::to_underlying(lane)]; }
+  SlotState& get_slot(ActionSlot slot) { return controller_.slots_[std::to_underlying(slot)]; }
   bool is_confirmed_since(TimePoint start_time);
   Action make_proposal(pb::StandbyChange change) const;
   bool is_owner() const { return entry_.server() == controller_.server_; }
@@ -42,7 +42,7 @@ class VolumeController::Transition {
     return observation_.read_write && observation_.read_write->paired_term != 0;
   }
 
-  // primary_roles.cc. Each plan function returns the next action of Lane::kRole.
+  // primary_roles.cc. Each plan function returns the next action of ActionSlot::kRole.
   Action plan(const Solo& solo);
   Action plan(const Filling& filling);
   Action plan(const Primary& primary);
@@ -56,7 +56,7 @@ class VolumeController::Transition {
   void run_transfer();
   std::optional<Action> plan_transfer();
   void advance_base(Primary& primary);
-  void end_transfer(const LaneState& lane, const Result<PeerReply>& result);
+  void end_transfer(const SlotState& slot, const Result<PeerReply>& result);
   Pairing* find_pairing();
   bool allows_standby() const;
   bool needs_fill() const;

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr size_t kMaxRetryExponent = 10;
 
-Duration get_max_retry_delay(Lane lane, const Action& action) {
-  if (lane == Lane::kJob || lane == Lane::kReplica) return 2s;
+Duration get_max_retry_delay(ActionSlot slot, const Action& action) {
+  if (slot == ActionSlot::kJob || slot == ActionSlot::kReplica) return 2s;
   // Users wait for these.
   const pb::StandbyChange change = action.proposal.change();
   return change == pb::STANDBY_CHANGE_EVICT || change == pb::STANDBY_CHANGE_PROMOTE ? 50ms : 1s;
@@ -29,7 +29,8 @@ Decision VolumeController::step(const Event& event, const Observation& observati
 }
 
 Duration VolumeController::get_failure_duration(const std::string& server, TimePoint now) const {
-  const bool is_attempted = fill_history_.get_server() == server && !is_running(Lane::kTransfer);
+  const bool is_attempted =
+      fill_history_.get_server() == server && !is_running(ActionSlot::kTransfer);
   return is_attempted ? fill_history_.get_failure_duration(now) : 0s;
 }
 
@@ -43,38 +44,38 @@ Decision VolumeController::Transition::run(const Event& event) && {
     run_transfer();
   }
   review_planned_catch_up();
-  run_job(Lane::kJob, observation_.job_step, controller_.job_confirmation_);
-  run_job(Lane::kReplica, observation_.replica_step, controller_.replica_confirmation_);
+  run_job(ActionSlot::kJob, observation_.job_step, controller_.job_confirmation_);
+  run_job(ActionSlot::kReplica, observation_.replica_step, controller_.replica_confirmation_);
   return std::move(decision_);
 }
 
 void VolumeController::Transition::handle_event(const ClaimEnded& /*event*/) {
-  get_lane(Lane::kJob).end_time = {};
+  get_slot(ActionSlot::kJob).end_time = {};
 }
 
 void VolumeController::Transition::handle_event(const ActionEnded& event) {
-  LaneState& lane = get_lane(event.lane);
-  lane.is_running = false;
-  lane.end_time = now_;
+  SlotState& slot = get_slot(event.slot);
+  slot.is_running = false;
+  slot.end_time = now_;
   const Result<PeerReply>& result = event.result;
-  if (event.lane == Lane::kTransfer) return end_transfer(lane, result);
-  if (lane.kind == ActionKind::kPair && result) {
+  if (event.slot == ActionSlot::kTransfer) return end_transfer(slot, result);
+  if (slot.kind == ActionKind::kPair && result) {
     // The registration exposes a rollback to before the pairing, after which nothing is compared.
-    decision_.actions.push_back({.kind = ActionKind::kRegisterPairing, .term = lane.term});
-  } else if (lane.kind == ActionKind::kComparePositions && result) {
-    if (Pairing* const pairing = find_pairing(); pairing && pairing->term == lane.term) {
+    decision_.actions.push_back({.kind = ActionKind::kRegisterPairing, .term = slot.term});
+  } else if (slot.kind == ActionKind::kComparePositions && result) {
+    if (Pairing* const pairing = find_pairing(); pairing && pairing->term == slot.term) {
       pairing->comparison = result->sync_state;
       pairing->peer_store = result->store;
     }
-    if (Standby* const standby = find_standby(); standby && standby->term == lane.term)
+    if (Standby* const standby = find_standby(); standby && standby->term == slot.term)
       standby->comparison = result->sync_state;
-  } else if (lane.kind == ActionKind::kAnnouncePromotion) {
+  } else if (slot.kind == ActionKind::kAnnouncePromotion) {
     std::get<Promoting>(role_).has_announced = true;
-    if (result) handle_event(PrimaryStopped{lane.term, result->has_ended_callbacks});
-  } else if (lane.kind == ActionKind::kActivate && result) {
-    controller_.inherited_term_ = lane.term;
+    if (result) handle_event(PrimaryStopped{slot.term, result->has_ended_callbacks});
+  } else if (slot.kind == ActionKind::kActivate && result) {
+    controller_.inherited_term_ = slot.term;
     // That may have come during the activation.
-    if (find_standby()->has_primary_ended_callbacks) handle_event(PrimaryStopped{lane.term, true});
+    if (find_standby()->has_primary_ended_callbacks) handle_event(PrimaryStopped{slot.term, true});
   }
 }
 
@@ -110,7 +111,7 @@ void VolumeController::Transition::handle_event(const StandbyDamaged& event) {
 // All transitions but Filling -> Primary and the one of StandbyPromoted.
 void VolumeController::Transition::update_role() {
   // The copies do not show a running action's effect yet.
-  if (get_lane(Lane::kRole).is_running) return;
+  if (get_slot(ActionSlot::kRole).is_running) return;
   if (!observation_.read_write) controller_.inherited_term_ = 0;
   if (is_paired()) {
     const uint64_t term = observation_.read_write->paired_term;
@@ -140,7 +141,7 @@ void VolumeController::Transition::update_role() {
 }
 
 void VolumeController::Transition::run_role() {
-  if (get_lane(Lane::kRole).is_running) return;
+  if (get_slot(ActionSlot::kRole).is_running) return;
   const std::optional<CopyStatus>& read_write = observation_.read_write;
   const auto* const filling = std::get_if<Filling>(&role_);
   const bool has_obsolete_mirror = observation_.mirror != MirrorStatus::kNone && !is_paired() &&
@@ -167,7 +168,7 @@ void VolumeController::Transition::run_role() {
       observation_.is_saving_entry)
     return emit(ActionKind::kAwaitEntrySave);
   const bool is_outage = action.is_outage;
-  if (!try_start(Lane::kRole, std::move(action))) return;
+  if (!try_start(ActionSlot::kRole, std::move(action))) return;
   if (kind == ActionKind::kActivate || kind == ActionKind::kUnpair) begin_planned_catch_up();
   if (is_outage) controller_.fill_history_.record_eviction(now_);
   if (kind == ActionKind::kPair) {
@@ -176,26 +177,27 @@ void VolumeController::Transition::run_role() {
   }
 }
 
-void VolumeController::Transition::run_job(Lane lane, Step step, Confirmation& confirmation) {
-  if (get_lane(lane).is_running) return;
+void VolumeController::Transition::run_job(ActionSlot slot, Step step, Confirmation& confirmation) {
+  if (get_slot(slot).is_running) return;
   if (confirmation.step != step || confirmation.transfer_count != observation_.transfer_count ||
       observation_.is_returning_entries) {
     confirmation = {};
   }
-  if (step == Step::kNone) return void(try_start(lane, {}));
+  if (step == Step::kNone) return void(try_start(slot, {}));
   // A vouch can lose the entry from which the stored copy results.
-  if (lane == Lane::kJob && observation_.is_saving_entry) return emit(ActionKind::kAwaitEntrySave);
+  if (slot == ActionSlot::kJob && observation_.is_saving_entry)
+    return emit(ActionKind::kAwaitEntrySave);
   if (requires_current_entry(step)) {
     if (observation_.is_returning_entries) return;
     if (confirmation.step == Step::kNone) confirmation = {step, observation_.transfer_count, now_};
     if (!is_confirmed_since(confirmation.start_time)) return;
   }
-  if (try_start(lane, {.kind = ActionKind::kRunStep, .step = step})) confirmation = {};
+  if (try_start(slot, {.kind = ActionKind::kRunStep, .step = step})) confirmation = {};
 }
 
 // False for kNone, and while a repeated action has to wait.
-bool VolumeController::Transition::try_start(Lane lane, Action action) {
-  LaneState& state = get_lane(lane);
+bool VolumeController::Transition::try_start(ActionSlot slot, Action action) {
+  SlotState& state = get_slot(slot);
   const int variant = action.kind == ActionKind::kPropose ? action.proposal.change()
                                                           : std::to_underlying(action.step);
   if (action.kind == ActionKind::kNone) {
@@ -205,7 +207,7 @@ bool VolumeController::Transition::try_start(Lane lane, Action action) {
   if (state.kind == action.kind && state.variant == variant) {
     const Duration delay =
         std::min(kMinRetryDelay * (1 << std::min(state.retry_count, kMaxRetryExponent)),
-                 get_max_retry_delay(lane, action));
+                 get_max_retry_delay(slot, action));
     if (state.generation == entry_.generation() && now_ < state.end_time + delay) {
       wake_at(state.end_time + delay);
       return false;
@@ -218,7 +220,7 @@ bool VolumeController::Transition::try_start(Lane lane, Action action) {
            .term = action.term,
            .generation = entry_.generation(),
            .retry_count = action.retry_count};
-  action.lane = lane;
+  action.slot = slot;
   decision_.actions.push_back(std::move(action));
   return true;
 }

@@ -25,14 +25,14 @@ class VolumeController {
   Decision step(const Event& event, const Observation& observation);
 
   const Role& get_role() const { return role_; }
-  bool is_running(Lane lane) const { return lanes_[std::to_underlying(lane)].is_running; }
+  bool is_running(ActionSlot slot) const { return slots_[std::to_underlying(slot)].is_running; }
   // See FillHistory. Zero while a transfer runs, or if none to `server` has been attempted.
   Duration get_failure_duration(const std::string& server, TimePoint now) const;
 
  private:
   class Transition;
 
-  struct LaneState {
+  struct SlotState {
     bool is_running = false;
     // Of the last action. Repeating it for the same entry needs a delay.
     ActionKind kind = ActionKind::kNone;
@@ -52,7 +52,7 @@ class VolumeController {
 
   std::string_view server_;
   Role role_;
-  std::array<LaneState, kLaneCount> lanes_;
+  std::array<SlotState, kSlotCount> slots_;
   Confirmation job_confirmation_;
   Confirmation replica_confirmation_;
   FillHistory fill_history_;

@@ -8,7 +8,7 @@
 #include "base/checksum.h"
 #include "base/clock.h"
 #include "base/limits.h"
-#include "fileserver/volumes/volume_facts.h"
+#include "fileserver/volumes/local_status.h"
 #include "proto/transfer.pb.h"
 
 namespace cellfs::fileserver {
@@ -26,13 +26,13 @@ inline bool is_published_by(const pb::CopyState& state, uint64_t job_id) {
 }
 
 // A source that has lost its disk or its latest commits must ask the target.
-inline bool may_have_handed_off(const std::optional<CopyFacts>& source) {
+inline bool may_have_handed_off(const std::optional<LocalCopyStatus>& source) {
   return !source || !source->partition_health || source->state.is_rolled_back() ||
          source->state.phase() == pb::COPY_PHASE_HANDED_OFF;
 }
 
 // Refuses a StageMove that was delayed past a later one.
-inline Result<> check_stage_order(const VolumeFacts& target,
+inline Result<> check_stage_order(const LocalVolumeStatus& target,
                                   const pb::StageMove::Request& request) {
   const auto is_later = [&](const pb::CopyState& state) {
     return state.job_id() != request.job_id()
@@ -97,7 +97,7 @@ inline Result<> add_records_part(std::string& records, const pb::StageMove::Requ
 
 enum class TargetAction { kConfirm, kPublish, kDiscard, kRefuse };
 
-inline TargetAction plan_target_action(const VolumeFacts& target,
+inline TargetAction plan_target_action(const LocalVolumeStatus& target,
                                        const pb::DecideMove::Request& decision) {
   if (target.read_write && is_published_by(target.read_write->state, decision.job_id())) {
     return TargetAction::kConfirm;

@@ -292,7 +292,7 @@ class MoveSender {
     CO_TRY_ASSIGN(const rpc::Channel* const target, get_target());
     CO_TRY_ASSIGN(const ScopedClaim claim,
                   co_await context_.claims.acquire_scoped_claim(make_job_claim(entry_, "move")));
-    CO_TRY(check_movable(copy_.get_facts()));
+    CO_TRY(check_movable(copy_.get_status()));
     const std::optional<TimePoint> service_start = context_.table.find_service_start(local_.id);
     local_.unrenewed_holders.clear();
     ScopeGuard write_block = context_.volumes.block_writes(local_);
@@ -374,7 +374,7 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
     const Result<> moved =
         co_await (is_switchover(entry) ? sender.attempt_switchover() : sender.attempt_move());
     // A failed sync may have stored the handoff, so only the plan can tell what follows.
-    if (moved || !local.read_write || !check_movable(local.read_write.get_facts()))
+    if (moved || !local.read_write || !check_movable(local.read_write.get_status()))
       co_return std::nullopt;
     log_warning("cannot move volume {}: {}", entry.name(), moved.error().message);
     const bool can_succeed = is_transient(moved.error()) || moved.error().code == ErrorCode::kStale;

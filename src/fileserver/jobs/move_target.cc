@@ -117,7 +117,7 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   }
   if (local.failed_job_id == request.job_id())
     co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
-  CO_TRY(check_stage_order(local.get_facts(), request));
+  CO_TRY(check_stage_order(local.get_status(), request));
   Result<> result = co_await receive_snapshot(context, local, request, is_unverified);
   if (local.standby && local.is_job_active(request.job_id()) && !result &&
       result.error().code == ErrorCode::kNoSpace) {
@@ -164,7 +164,7 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
   if (local.incoming && local.entry) CO_TRY(check_sender(context, call, decision.volume_id()));
   pb::DecideMove::Reply reply;
-  const TargetAction action = plan_target_action(local.get_facts(), decision);
+  const TargetAction action = plan_target_action(local.get_status(), decision);
   const StoredCopy& copy = action == TargetAction::kConfirm ? local.read_write : local.incoming;
   switch (is_from_other_source(copy, call) ? TargetAction::kRefuse : action) {
     case TargetAction::kRefuse:

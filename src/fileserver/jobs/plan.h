@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fileserver/volumes/labels.h"
-#include "fileserver/volumes/volume_facts.h"
+#include "fileserver/volumes/local_status.h"
 
 namespace cellfs::fileserver {
 
@@ -26,7 +26,7 @@ enum class Step {
   kUpdateVolume,  // Name, settings, removal and labels.
   kDiscardRestore,
   kMarkRolledBack,
-  kDisown,
+  kMarkUnassigned,
   kRetainCopy,  // Gets a displaced copy an entry as a removed volume.
   kOfferCopy,   // Tells an imported database that the volume has survived here.
   kAdoptCopy,   // Gives that copy the entry's incarnation.
@@ -41,27 +41,27 @@ enum class Step {
 
 // Whether the read-write volume must not change until its standby is evicted or promoted.
 bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry,
-                         const VolumeFacts& facts);
+                         const LocalVolumeStatus& local_status);
 
 // The standby is promoted, and its activation has yet to make it the read-write copy.
-bool awaits_activation(const pb::VolumeEntry& entry, const VolumeFacts& facts);
+bool awaits_activation(const pb::VolumeEntry& entry, const LocalVolumeStatus& local_status);
 
-// Whether the step is safe only if `entry` is at least as new as the facts. Another server can
-// stage data here before this one has seen the job.
+// Whether the step is safe only if `entry` is at least as new as the local status. Another server
+// can stage data here before this one has seen the job.
 bool requires_current_entry(Step step);
 
 // `entry` is null if the database no longer has one that names `server`. For the read-write volume
 // it must be at least as new as any entry that an earlier process of this server saw.
 Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
-                      const VolumeFacts& facts);
+                      const LocalVolumeStatus& local_status);
 Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
-                       const VolumeFacts& facts);
+                       const LocalVolumeStatus& local_status);
 
 // Labels the committed release, and removes the labels of ended jobs and unused releases.
-LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& copy);
+LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const LocalCopyStatus& copy);
 
-bool has_settings_of(const pb::VolumeEntry& entry, const CopyFacts& copy);
+bool has_settings_of(const pb::VolumeEntry& entry, const LocalCopyStatus& copy);
 // Whether a read-only copy can be the base of a difference.
-bool is_intact(const CopyFacts& replica);
+bool is_intact(const LocalCopyStatus& replica);
 
 }  // namespace cellfs::fileserver

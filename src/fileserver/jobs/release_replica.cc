@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kSourceStallTimeout = 5s;
 
 bool can_extend(const StoredCopy& copy, const pb::SnapshotSource& source) {
-  return copy && is_intact(copy.get_facts()) &&
+  return copy && is_intact(copy.get_status()) &&
          copy.get_metadata()->volume().incarnation() == source.incarnation();
 }
 
@@ -163,7 +163,7 @@ Task<Result<>> catch_up_replica(Context& context, LocalVolume& local) {
   }
   const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
   const auto entry = local.entry;
-  if (plan_replica_step(context.self.name, entry.get(), local.get_facts()) != Step::kCatchUp) {
+  if (plan_replica_step(context.self.name, entry.get(), local.get_status()) != Step::kCatchUp) {
     co_return {};
   }
   CO_TRY(co_await stage_from_any_holder(context, local, *entry, describe_release(*entry)));

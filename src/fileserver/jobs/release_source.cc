@@ -42,7 +42,7 @@ Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
   };
   CO_TRY_ASSIGN(const ScopedClaim claim,
                 co_await context.claims.acquire_scoped_claim(make_job_claim(entry, "release")));
-  CO_TRY(check_online(copy.get_facts()));
+  CO_TRY(check_online(copy.get_status()));
   CO_TRY(co_await context.volumes.commit(copy, context.claims.make_guard(*claim, add_label)));
   co_return get_labelled_snapshot(*copy.get_metadata(), label);
 }

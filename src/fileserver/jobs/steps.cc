@@ -28,13 +28,13 @@ Result<> create_root(volume::Transaction& transaction, const pb::VolumeEntry& en
 }
 
 Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::VolumeEntry& entry,
-                           const CopyFacts& facts) {
-  const bool is_replica = facts.metadata->volume().is_replica();
+                           const LocalCopyStatus& local_status) {
+  const bool is_replica = local_status.metadata->volume().is_replica();
   const bool is_removed = entry.purge_time_ns() != 0;
   // The owner has implicit rights, which clients cache.
   const bool changes_owner =
-      !is_replica && facts.metadata->settings().owner() != entry.settings().owner();
-  const LabelChanges labels = plan_label_changes(entry, facts);
+      !is_replica && local_status.metadata->settings().owner() != entry.settings().owner();
+  const LabelChanges labels = plan_label_changes(entry, local_status);
   CO_TRY(co_await context.volumes.commit(
       is_replica ? local.replica : local.read_write, [&](volume::Transaction& transaction) {
         transaction.edit_descriptor().set_name(entry.name());
@@ -43,20 +43,21 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
           state.set_purge_time_ns(entry.purge_time_ns());
           if (is_replica) state.set_is_rolled_back(false);  // It has the current release.
         });
-        if (!is_replica && !has_settings_of(entry, facts))
+        if (!is_replica && !has_settings_of(entry, local_status))
           transaction.set_settings(
-              get_immediate_settings(facts.metadata->settings(), entry.settings()));
+              get_immediate_settings(local_status.metadata->settings(), entry.settings()));
         return apply_label_changes(transaction, labels);
       }));
   context.volumes.publish_volume(local);
-  const bool loses_name = is_removed || facts.metadata->volume().name() != entry.name();
+  const bool loses_name = is_removed || local_status.metadata->volume().name() != entry.name();
   const bool adds_release = labels.contains(make_release_label(entry.release()));
   if (loses_name || adds_release) context.files.break_release_callbacks(local.id);
   // Mount points lead to the first release instead of the read-write volume.
-  if (loses_name || changes_owner || (adds_release && get_current_release(*facts.metadata) == 0)) {
+  if (loses_name || changes_owner ||
+      (adds_release && get_current_release(*local_status.metadata) == 0)) {
     context.files.break_volume_callbacks(local.id, [] {});
   }
-  const pb::VolumeSettings& previous = facts.metadata->settings();
+  const pb::VolumeSettings& previous = local_status.metadata->settings();
   if (is_replica || !needs_owner_transfer(previous, entry.settings())) co_return {};
   co_return co_await transfer_ownership(context, local, PrincipalId{previous.owner()},
                                         entry.settings());
@@ -106,17 +107,17 @@ Task<Result<>> drop_copies(Context& context, LocalVolume& local, Step step) {
   co_return {};
 }
 
-Task<Result<>> take_offline(Context& context, LocalVolume& local, bool is_disowned) {
+Task<Result<>> take_offline(Context& context, LocalVolume& local, bool is_unassigned) {
   log_error("volume {} is offline: {}", local.get_name(),
-            is_disowned ? "the location database no longer names this server"
-                        : "this copy may lack acknowledged changes");
+            is_unassigned ? "the location database no longer names this server"
+                          : "this copy may lack acknowledged changes");
   const StoredCopy copy = local.read_write;
   CO_TRY(co_await context.volumes.commit_state(local, copy, [&](pb::CopyState& state) {
-    state.set_phase(is_disowned ? pb::COPY_PHASE_DISOWNED : pb::COPY_PHASE_ACTIVE);
+    state.set_phase(is_unassigned ? pb::COPY_PHASE_DISOWNED : pb::COPY_PHASE_ACTIVE);
     state.set_is_rolled_back(true);
     state.clear_handed_off_to();
   }));
-  if (is_disowned && local.read_write.volume == copy.volume) {
+  if (is_unassigned && local.read_write.volume == copy.volume) {
     local.displaced.push_back(std::exchange(local.read_write, {}));
     context.volumes.publish_volume(local);
   }
@@ -154,19 +155,19 @@ Result<> explain_failure(const Context& context, const LocalVolume& local) {
 }
 
 Task<Result<>> run_local_step(Context& context, LocalVolume& local, Step step,
-                              const VolumeFacts& facts) {
+                              const LocalVolumeStatus& local_status) {
   switch (step) {
     case Step::kCreate:
       return create_empty_volume(context, local, *local.entry);
     case Step::kUpdateVolume:
-      return update_copy(context, local, *local.entry, *facts.read_write);
+      return update_copy(context, local, *local.entry, *local_status.read_write);
     case Step::kUpdateReplica:
-      return update_copy(context, local, *local.entry, *facts.replica);
+      return update_copy(context, local, *local.entry, *local_status.replica);
     case Step::kDiscardRestore:
       return discard_restore(context, local);
     case Step::kMarkRolledBack:
-    case Step::kDisown:
-      return take_offline(context, local, step == Step::kDisown);
+    case Step::kMarkUnassigned:
+      return take_offline(context, local, step == Step::kMarkUnassigned);
     case Step::kRemove:
     case Step::kDropVolume:
       return remove_volume(context, local);
@@ -191,7 +192,8 @@ Result<> adopt_incarnation(volume::Transaction& transaction, const pb::VolumeEnt
   return {};
 }
 
-Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, VolumeFacts facts) {
+Task<StepResult> run_step(Context& context, LocalVolume& local, Step step,
+                          LocalVolumeStatus local_status) {
   const auto entry = local.entry;  // Keeps the steps' references valid when local.entry changes.
   switch (step) {
     case Step::kRelease:
@@ -211,12 +213,12 @@ Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, Volum
       // The job's end acknowledges a restore, also to a tool that got no reply to its commit.
       if (entry->job().kind() == pb::JOB_KIND_RESTORE) co_await break_callbacks(context, local.id);
       pb::JobCompletion completion = make_completion(*entry);
-      completion.set_store_id(facts.read_write->store_id);
-      completion.set_incarnation(facts.read_write->get_incarnation());
+      completion.set_store_id(local_status.read_write->store_id);
+      completion.set_incarnation(local_status.read_write->get_incarnation());
       co_return completion;
     }
     default:
-      CO_TRY(co_await run_local_step(context, local, step, facts));
+      CO_TRY(co_await run_local_step(context, local, step, local_status));
       co_return step == Step::kRemove ? std::optional(make_completion(*entry)) : std::nullopt;
   }
 }

@@ -10,9 +10,10 @@ namespace cellfs::fileserver {
 // A completion ends the volume's job. After an error, the caller plans again later.
 using StepResult = Result<std::optional<pb::JobCompletion>>;
 
-// Call it in the same turn of the loop as the plan, which used `facts` and local.entry. The
+// Call it in the same turn of the loop as the plan, which used `local_status` and local.entry. The
 // JobRunner runs kRetainCopy and kOfferCopy itself, because they wait for the location database.
-Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, VolumeFacts facts);
+Task<StepResult> run_step(Context& context, LocalVolume& local, Step step,
+                          LocalVolumeStatus local_status);
 
 pb::JobCompletion make_completion(const pb::VolumeEntry& entry, const Result<>& outcome = {});
 

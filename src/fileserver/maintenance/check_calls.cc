@@ -145,7 +145,7 @@ Task<Result<volume::RepairProgress>> take_metadata_from_standby(
     Context& context, StoredCopy copy, volume::TransactionHook guard,
     const pb::RepairVolume::Request& request) {
   if (request.standby_server().empty() || !copy.get_metadata()->has_lost_metadata() ||
-      request.standby().incarnation() != copy.get_facts().get_incarnation()) {
+      request.standby().incarnation() != copy.get_status().get_incarnation()) {
     co_return volume::RepairProgress();
   }
   volume::CopyRepair repair(*copy.volume, std::move(guard));

@@ -44,7 +44,7 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
     // An attached standby gets all its snapshots from the primary.
     if (local.standby.is_usable() && local.entry &&
         (request.incarnation() == 0 ||
-         request.incarnation() == local.standby.get_facts().get_incarnation()) &&
+         request.incarnation() == local.standby.get_status().get_incarnation()) &&
         (request.snapshot_id() != 0 ||
          (!local.entry->standby().is_in_sync() &&
           (local.standby.get_state().paired_term() != local.entry->standby_term() ||
@@ -58,10 +58,10 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
   if (request.incarnation() == 0) return copy;
   // A file server names an exact snapshot, which a removed or handed-off volume can still supply.
   if (!copy && !request.is_replica() && local.read_write &&
-      (local.read_write.is_handed_off() || check_movable(local.read_write.get_facts()))) {
+      (local.read_write.is_handed_off() || check_movable(local.read_write.get_status()))) {
     copy = local.read_write;
   }
-  if (!copy && request.is_replica() && local.replica && check_movable(local.replica.get_facts()))
+  if (!copy && request.is_replica() && local.replica && check_movable(local.replica.get_status()))
     copy = local.replica;
   // A restored volume still has its release, but not the bases of the earlier incarnation.
   if (copy && !request.is_replica() && request.base_snapshot_id() == 0 &&

@@ -56,7 +56,7 @@ void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::Loca
   if (includes_snapshots) *result.mutable_snapshots() = info.metadata->snapshots();
 }
 
-void describe_stored_copy(const CopyFacts& copy, bool includes_snapshots,
+void describe_stored_copy(const LocalCopyStatus& copy, bool includes_snapshots,
                           pb::StoredCopyInfo& info) {
   info.set_volume_id(copy.metadata->volume().id());
   info.set_name(copy.metadata->volume().name());
@@ -84,11 +84,11 @@ ReplyTask<pb::ListStoredCopies> list_stored_copies(Context& context, rpc::Call& 
   pb::ListStoredCopies::Reply reply;
   for (; next != end && reply.copies_size() < kMaxPageSize; ++next) {
     const LocalVolume& local = next->second;
-    if (local.read_write && has_all_acknowledged_changes(local.read_write.get_facts()))
-      describe_stored_copy(local.read_write.get_facts(), request.volume_id() != 0,
+    if (local.read_write && has_all_acknowledged_changes(local.read_write.get_status()))
+      describe_stored_copy(local.read_write.get_status(), request.volume_id() != 0,
                            *reply.add_copies());
     if (local.standby.is_usable())
-      describe_stored_copy(local.standby.get_facts(), request.volume_id() != 0,
+      describe_stored_copy(local.standby.get_status(), request.volume_id() != 0,
                            *reply.add_copies());
   }
   if (next != end) reply.set_next_id(std::to_underlying(next->first));

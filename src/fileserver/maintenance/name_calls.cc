@@ -29,7 +29,7 @@ Task<Result<>> store_settings(Context& context, LocalVolume& local) {
   const StoredCopy copy = local.read_write;
   const auto online = context.volumes.get_online_copy(local);
   if (!online && online.error().code != ErrorCode::kClaimed) co_return {};
-  if (online && has_settings_of(*entry, copy.get_facts())) co_return {};
+  if (online && has_settings_of(*entry, copy.get_status())) co_return {};
   // A handoff and a restore rely on an unchanged version.
   if (!online || local.write_block_count > 0 || context.claims.are_mutations_blocked(local.id) ||
       copy.get_metadata()->has_staging()) {
@@ -44,7 +44,7 @@ Task<Result<>> store_settings(Context& context, LocalVolume& local) {
   }));
   context.volumes.publish_volume(local);
   if (changes_owner) context.files.break_volume_callbacks(local.id, [] {});
-  if (has_settings_of(*entry, copy.get_facts())) co_return {};
+  if (has_settings_of(*entry, copy.get_status())) co_return {};
   co_return make_busy_error(kEntryRetryDelay,
                             fmt::format("volume {} is passing to its new owner", entry->name()));
 }

@@ -46,8 +46,8 @@ using Restores = std::map<uint64_t, std::shared_ptr<Restore>>;
 Result<> check_job(const Context& context, const LocalVolume& local, uint64_t job_id) {
   if (local.is_job_active(job_id) && local.entry->job().kind() == pb::JOB_KIND_RESTORE &&
       local.entry->server() == context.self.name &&
-      !awaits_standby_step(context.self.name, local.entry.get(), local.get_facts()) &&
-      !awaits_activation(*local.entry, local.get_facts()) &&
+      !awaits_standby_step(context.self.name, local.entry.get(), local.get_status()) &&
+      !awaits_activation(*local.entry, local.get_status()) &&
       !(local.read_write && local.read_write.get_state().job_id() == job_id)) {
     return {};
   }
@@ -73,7 +73,7 @@ Task<Result<LocalVolume*>> wait_for_job(Context& context, uint64_t volume_id, ui
       co_return local;
     }
     if (Clock::now() >= deadline) {
-      if (local && (*local)->entry && awaits_activation(*(*local)->entry, (*local)->get_facts())) {
+      if (local && (*local)->entry && awaits_activation(*(*local)->entry, (*local)->get_status())) {
         co_return make_error(ErrorCode::kUnavailable,
                              "volume {} has failed over, but its copy is not active yet: start the "
                              "former primary's server, or run `cellfs partition retire` if its "
@@ -96,7 +96,7 @@ Task<Result<ScopeGuard>> evict_standby(Context& context, const LocalVolume& loca
 
 Result<> check_contents_are_lost(const LocalVolume& local) {
   if (!local.read_write.is_usable()) return {};
-  const CopyFacts copy = local.read_write.get_facts();
+  const LocalCopyStatus copy = local.read_write.get_status();
   if (copy.state.is_rolled_back() || copy.get_incarnation() < local.entry->incarnation()) return {};
   return make_error(ErrorCode::kExists, "volume {} has its current contents again",
                     local.get_name());
@@ -111,7 +111,7 @@ Result<> check_restore_role(const auth::Identity& caller, const Restore& restore
 }
 
 uint64_t get_next_incarnation(const LocalVolume& local) {
-  const uint64_t stored = local.read_write ? local.read_write.get_facts().get_incarnation() : 0;
+  const uint64_t stored = local.read_write ? local.read_write.get_status().get_incarnation() : 0;
   return std::max(stored, client::get_highest_incarnation(*local.entry)) + 1;
 }
 
@@ -213,7 +213,7 @@ SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& resto
     if (!local.read_write.is_usable()) return {};
     return {make_source(context, local.read_write, {}),
             local.read_write.get_metadata()->snapshots(), find_released_snapshot(local),
-            check_movable(local.read_write.get_facts()),
+            check_movable(local.read_write.get_status()),
             local.read_write.get_metadata()->first_comparable_epoch()};
   }
   SnapshotOrigin origin;
@@ -442,9 +442,9 @@ bool lacks_release(const LocalVolume& local) {
   const pb::VolumeEntry& entry = *local.entry;
   if (entry.release() == 0) return false;
   if (!local.read_write) return true;
-  const CopyFacts facts = local.read_write.get_facts();
+  const LocalCopyStatus local_status = local.read_write.get_status();
   return std::pair(entry.release_incarnation(), entry.release_snapshot_id()) >=
-         std::pair(facts.get_incarnation(), facts.metadata->epoch());
+         std::pair(local_status.get_incarnation(), local_status.metadata->epoch());
 }
 
 Result<> set_unfinished_label(volume::Transaction& transaction) {

@@ -9,7 +9,7 @@
 #include <string>
 #include <utility>
 
-#include "fileserver/standby/shipping_lane.h"
+#include "fileserver/standby/send_queue.h"
 #include "fileserver/volumes/context.h"
 
 namespace cellfs::fileserver {
@@ -28,15 +28,15 @@ class CommitShipper {
   // The calling thread runs `loop`, which must outlive every shipper.
   static void adopt_network_thread(EventLoop& loop);
 
-  // Its mirror only queues commits until start_shipment.
-  ShipmentPtr create_shipment(VolumeId volume, uint64_t attachment_id, Endpoint standby);
-  void start_shipment(ShipmentPtr shipment);
+  // Its mirror only queues commits until start_stream.
+  ReplicationStreamPtr create_stream(VolumeId volume, uint64_t attachment_id, Endpoint standby);
+  void start_stream(ReplicationStreamPtr stream);
 
  private:
   sched::MirrorId get_mirror_id(const Endpoint& server);
-  ShippingLane& get_lane(EventLoop& loop, const Shipment& shipment);
-  void add_to_lane(ShipmentPtr shipment);
-  Task<> destroy_heavy_lanes();
+  SendQueue& get_send_queue(EventLoop& loop, const ReplicationStream& stream);
+  void add_to_send_queue(ReplicationStreamPtr stream);
+  Task<> destroy_heavy_queues();
 
   EventLoop& light_loop_;
   LoopThread heavy_thread_{"heavy-mirror"};
@@ -45,7 +45,7 @@ class CommitShipper {
 
   std::mutex mutex_;  // Guards the rest, but not the elements.
   std::map<std::pair<std::string, std::string>, sched::MirrorId> ids_;  // By name and address.
-  std::map<std::pair<sched::MirrorId, EventLoop*>, ShippingLane> lanes_;
+  std::map<std::pair<sched::MirrorId, EventLoop*>, SendQueue> send_queues_;
 };
 
 }  // namespace cellfs::fileserver

@@ -51,7 +51,7 @@ class StandbyFiller {
       CO_TRY(co_await send_until_converged());
     }
     CO_TRY(co_await send_round([&](volume::Transaction& transaction) {
-      return volume::attach_mirror(transaction, mirrored->shipment->mirror);
+      return volume::attach_mirror(transaction, mirrored->stream->mirror);
     }));
     CO_TRY(co_await send_records());
     pb::FillStandby::Request request;

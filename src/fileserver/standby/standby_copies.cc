@@ -26,30 +26,34 @@ constexpr auto kPullPollDelay = 20ms;
 constexpr int kMaxCollectionAttemptCount = 3;
 constexpr uint64_t kMaxClaimCountPerLease = 1'000'000;
 
-bool is_at_newest_snapshot(const CopyFacts& copy) {
+bool is_at_newest_snapshot(const LocalCopyStatus& copy) {
   const auto& snapshots = copy.metadata->snapshots();
   return !snapshots.empty() && snapshots.rbegin()->volume_version() == copy.version;
 }
 
 auto get_recency(const StoredCopy& copy) {
-  const CopyFacts facts = copy.get_facts();
-  return std::tuple(copy.is_usable(), facts.get_incarnation(), facts.metadata->epoch(),
-                    facts.version);
+  const LocalCopyStatus local_status = copy.get_status();
+  return std::tuple(copy.is_usable(), local_status.get_incarnation(),
+                    local_status.metadata->epoch(), local_status.version);
 }
 
 // The newest snapshot up to which `copy` has all of the primary's labelled ones.
 SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Request& request) {
   SnapshotId base{};
   if (!copy) return base;
-  CopyFacts facts = copy.get_facts();
-  facts.state.clear_is_rolled_back();  // A rollback leaves the older snapshots intact.
-  if (!is_pairable(facts) || facts.get_incarnation() != request.incarnation()) return base;
-  if (facts.metadata->first_comparable_epoch() < request.first_comparable_epoch()) return base;
+  LocalCopyStatus local_status = copy.get_status();
+  local_status.state.clear_is_rolled_back();  // A rollback leaves the older snapshots intact.
+  if (!is_pairable(local_status) || local_status.get_incarnation() != request.incarnation())
+    return base;
+  if (local_status.metadata->first_comparable_epoch() < request.first_comparable_epoch())
+    return base;
   // The copy accepts no snapshot below its epoch, and needs one more to keep its contents.
-  const uint64_t epoch = facts.metadata->epoch() + (is_at_newest_snapshot(facts) ? 0 : 1);
+  const uint64_t epoch =
+      local_status.metadata->epoch() + (is_at_newest_snapshot(local_status) ? 0 : 1);
   bool is_extendable = true;
   for (const pb::Snapshot& snapshot : request.snapshots()) {
-    const pb::Snapshot* own = volume::find_snapshot(*facts.metadata, SnapshotId{snapshot.id()});
+    const pb::Snapshot* own =
+        volume::find_snapshot(*local_status.metadata, SnapshotId{snapshot.id()});
     if (own != nullptr && own->creation_time_ns() == snapshot.creation_time_ns() &&
         own->volume_version() == snapshot.volume_version()) {
       base = SnapshotId{snapshot.id()};
@@ -59,7 +63,7 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
     is_extendable &= snapshot.id() >= epoch;
     if (!snapshot.labels().empty()) break;
   }
-  is_extendable &= base >= SnapshotId{facts.metadata->first_comparable_epoch()};
+  is_extendable &= base >= SnapshotId{local_status.metadata->first_comparable_epoch()};
   return is_extendable ? base : SnapshotId{};
 }
 
@@ -101,7 +105,7 @@ Handled refuse_call(Error error) {
 
 }  // namespace
 
-bool is_pairable(const CopyFacts& copy) {
+bool is_pairable(const LocalCopyStatus& copy) {
   return copy.partition_health && !copy.state.is_rolled_back() && !copy.state.needs_repair() &&
          !copy.metadata->has_lost_metadata() && copy.state.phase() != pb::COPY_PHASE_HANDED_OFF;
 }
@@ -481,11 +485,11 @@ Task<Result<>> StandbyCopies::handle_fill_failure(LocalVolume& local, Error erro
   standby.needs_full_copy |=
       error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kConflict;
   if (!standby.replacement) co_return {};
-  const uint64_t incarnation = standby.replacement.get_facts().get_incarnation();
+  const uint64_t incarnation = standby.replacement.get_status().get_incarnation();
   CO_TRY(co_await remove_copy(local, standby.replacement));
   if (error.code != ErrorCode::kNoSpace || !local.standby.is_usable()) co_return {};
   // Unless a restore has replaced its contents, it may be the only copy besides the primary.
-  if (local.standby.get_facts().get_incarnation() < incarnation)
+  if (local.standby.get_status().get_incarnation() < incarnation)
     co_return co_await remove_copy(local, local.standby);
   co_return std::unexpected(explain_retained_standby(local.get_name(), std::move(error)));
 }

@@ -15,7 +15,7 @@
 namespace cellfs::fileserver {
 
 // As CopyStatus::is_intact.
-bool is_pairable(const CopyFacts& copy);
+bool is_pairable(const LocalCopyStatus& copy);
 PairPosition get_pair_position(const StoredCopy& copy);
 // Makes `state`, of a copy in `partition`, the primary or the standby of `term`.
 void mark_paired(pb::CopyState& state, uint64_t term, const ServedPartition& partition);

@@ -117,7 +117,7 @@ void StandbyLink::remove_volume(const MirroredPtr& mirrored) {
 
 bool StandbyLink::has_healthy_primaries() const {
   return std::ranges::all_of(volumes_, [](const MirroredPtr& mirrored) {
-    return is_pairable(mirrored->copy.get_facts()) && !mirrored->copy.partition->is_stalled();
+    return is_pairable(mirrored->copy.get_status()) && !mirrored->copy.partition->is_stalled();
   });
 }
 

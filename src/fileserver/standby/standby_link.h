@@ -21,10 +21,10 @@ struct MirroredVolume {
   uint64_t term = 0;
   pb::StoreEntry standby_store = {};
   StoredCopy copy;
-  std::shared_ptr<Shipment> shipment;
+  std::shared_ptr<ReplicationStream> stream;
   bool are_callbacks_withdrawn = false;
 
-  volume::CommitMirror& get_mirror() const { return *shipment->mirror; }
+  volume::CommitMirror& get_mirror() const { return *stream->mirror; }
 };
 
 // Create it with make_shared.

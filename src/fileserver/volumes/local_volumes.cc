@@ -21,14 +21,14 @@ pb::CopyState parse_state(const pb::VolumeDescriptor& descriptor) {
   return state;
 }
 
-StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
+StoredCopy& select_slot(LocalVolume& local, const LocalCopyStatus& copy) {
   if (copy.state.phase() == pb::COPY_PHASE_STANDBY) return local.standby;
   const bool is_staged = copy.state.phase() == pb::COPY_PHASE_STAGED;
   if (copy.metadata->volume().is_replica()) return is_staged ? local.staged_replica : local.replica;
   return is_staged ? local.incoming : local.read_write;
 }
 
-auto get_recency(const CopyFacts& copy) {
+auto get_recency(const LocalCopyStatus& copy) {
   return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
                     copy.state.phase() != pb::COPY_PHASE_HANDED_OFF,
                     get_current_release(*copy.metadata), !copy.state.is_rolled_back(),
@@ -70,7 +70,7 @@ std::optional<ServedCopy> make_former_release_copy(const pb::VolumeEntry* entry,
 
 pb::CopyState StoredCopy::get_state() const { return parse_state(get_metadata()->volume()); }
 
-CopyFacts StoredCopy::get_facts() const {
+LocalCopyStatus StoredCopy::get_status() const {
   const volume::VolumeInfo info = volume->get_info();
   return {.state = parse_state(info.metadata->volume()),
           .metadata = info.metadata,
@@ -107,18 +107,20 @@ void LocalVolume::set_redirect(pb::Redirect redirect) {
   listing_expiry_time = Clock::now() + kHandoffListingDuration;
 }
 
-VolumeFacts LocalVolume::get_facts() const {
+LocalVolumeStatus LocalVolume::get_status() const {
   const auto describe_copy = [](const StoredCopy& copy) {
-    return copy ? std::optional(copy.get_facts()) : std::nullopt;
+    return copy ? std::optional(copy.get_status()) : std::nullopt;
   };
-  VolumeFacts facts{describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
-                    describe_copy(staged_replica), describe_copy(standby)};
-  facts.is_mirrored = standby_lease_expiry != nullptr;
-  if (facts.read_write && volume::find_snapshot(*facts.read_write->metadata, kEvictionLabel) &&
-      check_movable(*facts.read_write)) {
-    facts.read_write->needs_eviction_snapshot_space = needs_eviction_snapshot_space(*this);
+  LocalVolumeStatus local_status{describe_copy(read_write), describe_copy(incoming),
+                                 describe_copy(replica), describe_copy(staged_replica),
+                                 describe_copy(standby)};
+  local_status.is_mirrored = standby_lease_expiry != nullptr;
+  if (local_status.read_write &&
+      volume::find_snapshot(*local_status.read_write->metadata, kEvictionLabel) &&
+      check_movable(*local_status.read_write)) {
+    local_status.read_write->needs_eviction_snapshot_space = needs_eviction_snapshot_space(*this);
   }
-  return facts;
+  return local_status;
 }
 
 StoredCopy LocalVolume::find_displaced_copy() const {
@@ -141,10 +143,10 @@ void LocalVolumes::add_partition(ServedPartition& partition) {
     observe_registration(store.mapped());
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
     const StoredCopy copy{volume, &partition};
-    const CopyFacts facts = copy.get_facts();
-    LocalVolume& local = get_volume(VolumeId{facts.metadata->volume().id()});
-    StoredCopy& slot = select_slot(local, facts);
-    if (facts.state.phase() == pb::COPY_PHASE_DISOWNED) {
+    const LocalCopyStatus local_status = copy.get_status();
+    LocalVolume& local = get_volume(VolumeId{local_status.metadata->volume().id()});
+    StoredCopy& slot = select_slot(local, local_status);
+    if (local_status.state.phase() == pb::COPY_PHASE_DISOWNED) {
       local.displaced.push_back(copy);
     } else if (!slot) {
       slot = copy;
@@ -152,15 +154,16 @@ void LocalVolumes::add_partition(ServedPartition& partition) {
       // A crash followed a restore or a move within this server, or a disk has returned with a copy
       // that was replaced.
       log_warning("volume {} is stored twice; using the newer copy", local.get_name());
-      const StoredCopy older =
-          get_recency(slot.get_facts()) < get_recency(facts) ? std::exchange(slot, copy) : copy;
-      const bool has_moved = older.is_handed_off() && is_intact(slot.get_facts()) &&
-                             has_all_acknowledged_changes(slot.get_facts());
+      const StoredCopy older = get_recency(slot.get_status()) < get_recency(local_status)
+                                   ? std::exchange(slot, copy)
+                                   : copy;
+      const bool has_moved = older.is_handed_off() && is_intact(slot.get_status()) &&
+                             has_all_acknowledged_changes(slot.get_status());
       if (&slot == &local.read_write && !has_moved) local.displaced.push_back(older);
       const bool is_redundant = has_moved || &slot == &local.replica ||
                                 &slot == &local.staged_replica ||
                                 (&slot == &local.standby && slot.get_state().paired_term() != 0);
-      if (is_redundant && is_intact(slot.get_facts()))
+      if (is_redundant && is_intact(slot.get_status()))
         loop_.defer([this, &local, older] { spawn_task(remove_duplicate(local, older)); });
     }
     publish_volume(local);
@@ -199,10 +202,10 @@ void LocalVolumes::observe_retirement(uint64_t store_id) {
 void LocalVolumes::publish_replicas(ServedPartition& partition) {
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
     const StoredCopy copy{volume, &partition};
-    const CopyFacts facts = copy.get_facts();
+    const LocalCopyStatus local_status = copy.get_status();
     LocalVolume local;
-    local.id = VolumeId{facts.metadata->volume().id()};
-    select_slot(local, facts) = copy;
+    local.id = VolumeId{local_status.metadata->volume().id()};
+    select_slot(local, local_status) = copy;
     if (!local.replica) continue;
     table_.publish_route(
         local.id,
@@ -272,22 +275,24 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
   }
   const StoredCopy& copy = is_replica ? local.replica : local.read_write;
   if (!copy) return make_absence_error(local);
-  const CopyFacts facts = copy.get_facts();
-  if (!is_replica && local.awaits_current_entry && check_online(facts))
+  const LocalCopyStatus local_status = copy.get_status();
+  if (!is_replica && local.awaits_current_entry && check_online(local_status))
     return make_failover_error(local.id);
-  if (facts.state.paired_term() != 0 && (!local.standby_lease_expiry || !check_movable(facts)))
+  if (local_status.state.paired_term() != 0 &&
+      (!local.standby_lease_expiry || !check_movable(local_status)))
     return make_failover_error(local.id);
   if (!is_replica && local.entry && local.entry->job().adopts_copy() &&
-      facts.get_incarnation() < local.entry->incarnation() && check_online(facts)) {
+      local_status.get_incarnation() < local.entry->incarnation() && check_online(local_status)) {
     return make_failover_error(local.id);
   }
   // A client ignores a redirect that is not newer than its entry, which can change during the move.
-  if (copy.is_handed_off() && local.entry && local.entry->job().id() == facts.state.job_id()) {
-    pb::Redirect redirect = facts.state.handed_off_to();
+  if (copy.is_handed_off() && local.entry &&
+      local.entry->job().id() == local_status.state.job_id()) {
+    pb::Redirect redirect = local_status.state.handed_off_to();
     redirect.set_generation(std::max(redirect.generation(), local.entry->generation() + 1));
     return make_moved_error(local.get_name(), redirect);
   }
-  TRY(check_online(facts));
+  TRY(check_online(local_status));
   return copy;
 }
 

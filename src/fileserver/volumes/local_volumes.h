@@ -4,8 +4,8 @@
 #include "fileserver/claims/claim_service.h"
 #include "fileserver/volume_table.h"
 #include "fileserver/volumes/labels.h"
+#include "fileserver/volumes/local_status.h"
 #include "fileserver/volumes/synchronization.h"
-#include "fileserver/volumes/volume_facts.h"
 #include "proto/transfer.pb.h"
 
 namespace cellfs::fileserver {
@@ -20,7 +20,7 @@ struct StoredCopy {
     return volume->get_info().metadata;
   }
   pb::CopyState get_state() const;
-  CopyFacts get_facts() const;
+  LocalCopyStatus get_status() const;
   bool is_usable() const { return volume && partition->check_usable(); }
   bool is_handed_off() const { return volume && get_state().phase() == pb::COPY_PHASE_HANDED_OFF; }
 };
@@ -96,7 +96,7 @@ struct LocalVolume {
   std::string get_name() const;
   bool is_paired() const { return read_write && read_write.get_state().paired_term() != 0; }
   void set_redirect(pb::Redirect redirect);
-  VolumeFacts get_facts() const;           // Of the copies alone.
+  LocalVolumeStatus get_status() const;    // Of the copies alone.
   StoredCopy find_displaced_copy() const;  // On a usable partition.
   uint64_t get_replica_release() const {
     return replica ? get_current_release(*replica.get_metadata()) : 0;

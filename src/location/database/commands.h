@@ -66,8 +66,8 @@ Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
                                       const pb::ChangeGroupMembers::Request& request);
 Reply<pb::SyncPrincipals> execute(const Transaction& transaction,
                                   const pb::SyncPrincipals::Request& request);
-Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
-                                    const pb::ReturnPrincipals::Request& request);
+Reply<pb::RecoverPrincipals> execute(const Transaction& transaction,
+                                     const pb::RecoverPrincipals::Request& request);
 Reply<pb::IssueTokens> execute(const Transaction& transaction,
                                const pb::IssueTokens::Request& request);
 Reply<pb::IssueJobToken> execute(const Transaction& transaction,
@@ -102,7 +102,7 @@ using WriteMethods =
                pb::RegisterServer, pb::RetireStore, pb::UpdateServer, pb::ChangeMember,
                pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::RevokeServer,
                pb::UpdateTokenKeys, pb::ImportDatabase, pb::SetStandby, pb::SetStandbyDefault,
-               pb::ProposeStandbyChanges, pb::ReturnPrincipals, pb::SyncPrincipals>;
+               pb::ProposeStandbyChanges, pb::RecoverPrincipals, pb::SyncPrincipals>;
 // Their replies hold claims. The member that received the call signs them, so no token is stored.
 using SigningWriteMethods = MethodList<pb::IssueTokens, pb::IssueJobToken, pb::InviteServer>;
 // Only members issue these, so no server has a handler for them.

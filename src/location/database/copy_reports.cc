@@ -89,8 +89,9 @@ bool is_lost_entry(const Database& database, const pb::VolumeEntry& cached) {
   return cached.generation() > client::get_original_generation(*stored);
 }
 
-// Keeps lost_generation, so that a later lost state of the volume can still replace the entry.
-void rename_returned_entry(Database& database, pb::VolumeEntry entry, const std::string& name) {
+// Keeps pre_recovery_generation, so that a later lost state of the volume can still replace the
+// entry.
+void rename_recovered_entry(Database& database, pb::VolumeEntry entry, const std::string& name) {
   entry.set_name(name);
   if (name == entry.pending_name()) entry.clear_pending_name();
   entry.set_generation(database.allocate_generation());
@@ -103,14 +104,14 @@ void assign_pending_names(Database& database, std::string name) {
     const pb::VolumeEntry* entry = database.volumes.find_by_pending_name(name);
     if (!entry) return;
     const std::string pending_name = std::exchange(name, entry->name());
-    rename_returned_entry(database, *entry, pending_name);
+    rename_recovered_entry(database, *entry, pending_name);
   }
 }
 
 // Gives the returned `entry` its name, or an interim one. False if both are taken.
 bool choose_name(const Transaction& transaction, pb::VolumeEntry& entry) {
   Database& database = transaction.database;
-  const VolumeTable& volumes = database.volumes;
+  const VolumeEntryTable& volumes = database.volumes;
   if (entry.purge_time_ns() != 0) return true;
   if (!entry.pending_name().empty())
     entry.set_name(std::exchange(*entry.mutable_pending_name(), {}));
@@ -119,7 +120,7 @@ bool choose_name(const Transaction& transaction, pb::VolumeEntry& entry) {
   if (!holder || holder == stored) return true;
   if (const std::string name = make_recovered_name(holder->id());
       !holder->pending_name().empty() && !volumes.find_by_name(name)) {
-    rename_returned_entry(database, *holder, name);
+    rename_recovered_entry(database, *holder, name);
     return true;
   }
   // Renaming an obsolete holder would give it a new generation, and its server would apply it.
@@ -155,7 +156,7 @@ const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::Vo
   const std::string previous_name = stored ? stored->name() : "";
   if (stored) database.job_progress.erase(stored->job().id());
   database.counters.set_last_volume_id(std::max(database.counters.last_volume_id(), entry.id()));
-  entry.set_lost_generation(entry.generation() - (is_partial ? 1 : 0));
+  entry.set_pre_recovery_generation(entry.generation() - (is_partial ? 1 : 0));
   entry.set_generation(database.allocate_generation());
   const pb::VolumeEntry& restored = database.volumes.put(std::move(entry));
   assign_pending_names(database, previous_name);

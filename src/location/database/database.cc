@@ -43,7 +43,7 @@ const std::map<uint32_t, Handler>& get_handlers() {
     const auto add_handler = [&]<typename Method> {
       const bool is_routine = std::is_same_v<Method, pb::ReportProgress> ||
                               std::is_same_v<Method, pb::RegisterServer> ||
-                              std::is_same_v<Method, pb::ReturnPrincipals>;
+                              std::is_same_v<Method, pb::RecoverPrincipals>;
       const bool is_batch = requires(Method::Reply reply) { reply.results(); };
       handlers[rpc::get_declaration<Method>().id()] = {
           Method::descriptor()->name(), execute_serialized<Method>, !is_routine, is_batch};

@@ -4,7 +4,7 @@
 
 #include "auth/directory.h"
 #include "location/database/history.h"
-#include "location/database/volume_table.h"
+#include "location/database/volume_entry_table.h"
 
 namespace cellfs::location {
 
@@ -27,7 +27,7 @@ struct Database {
 
   pb::LogBase applied;  // The last applied entry, and the member set at that entry.
   pb::DatabaseCounters counters;
-  VolumeTable volumes;
+  VolumeEntryTable volumes;
   std::map<std::string, pb::ServerEntry, std::less<>> servers;
   std::map<uint64_t, pb::JobProgress> job_progress;  // By job ID. Snapshots omit it.
   JobHistory ended_jobs;

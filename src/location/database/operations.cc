@@ -76,7 +76,7 @@ const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
     return *database.volumes.find_by_id(id);
   }
   entry.set_generation(database.allocate_generation());
-  entry.clear_lost_generation();
+  entry.clear_pre_recovery_generation();
   return database.volumes.put(std::move(entry));
 }
 
@@ -89,7 +89,7 @@ const pb::VolumeEntry& store_automatic_change(const Transaction& transaction,
       gaps.empty() ? database.counters.vouch_generation() : gaps.rbegin()->next_generation();
   const bool may_be_obsolete =
       transaction.awaits_lost_entries() && generation < min_current_generation;
-  entry.set_lost_generation(may_be_obsolete ? generation : 0);
+  entry.set_pre_recovery_generation(may_be_obsolete ? generation : 0);
   entry.set_generation(database.allocate_generation());
   return database.volumes.put(std::move(entry));
 }
@@ -128,7 +128,7 @@ Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry&
 
 void store_principal(Database& database, pb::Principal principal) {
   principal.set_generation(database.allocate_generation());
-  principal.clear_lost_generation();
+  principal.clear_pre_recovery_generation();
   database.directory.put(std::move(principal));
 }
 

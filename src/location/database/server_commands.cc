@@ -67,7 +67,7 @@ Result<> check_retirement_conditions(const Transaction& transaction,
                       server, request.store_id());
   }
   if (request.empty_generation() == 0) return {};
-  const VolumeTable& volumes = transaction.database.volumes;
+  const VolumeEntryTable& volumes = transaction.database.volumes;
   for (const auto& [generation, id] : volumes.get_feed(server).ids_by_generation) {
     const pb::VolumeEntry* entry = volumes.find_by_id(id);
     if (!entry) continue;

@@ -205,7 +205,7 @@ Reply<pb::SetStandbyDefault> execute(const Transaction& transaction,
 Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
                                          const pb::ProposeStandbyChanges::Request& request) {
   TRY(check_batch_size(request.proposals_size()));
-  const VolumeTable& volumes = transaction.database.volumes;
+  const VolumeEntryTable& volumes = transaction.database.volumes;
   pb::ProposeStandbyChanges::Reply reply;
   for (const pb::StandbyProposal& proposal : request.proposals()) {
     const pb::VolumeEntry* entry = volumes.find_by_id(proposal.volume_id());

@@ -38,7 +38,7 @@ bool has_ended(const Database& database, uint64_t job_id) {
 }  // namespace
 
 Reply<pb::LookupVolume> answer(const Query& query, const pb::LookupVolume::Request& request) {
-  const VolumeTable& volumes = query.database.volumes;
+  const VolumeEntryTable& volumes = query.database.volumes;
   const pb::VolumeEntry* entry = request.name().empty() ? volumes.find_by_id(request.id())
                                                         : volumes.find_by_name(request.name());
   pb::LookupVolume::Reply reply;
@@ -157,7 +157,7 @@ Reply<pb::FollowVolumes> answer(const Query& query, const pb::FollowVolumes::Req
   if (start == 0 || database.counters.servers_generation() > start) {
     list_servers(database, *reply.mutable_servers());
   }
-  const VolumeTable::ServerFeed& feed = database.volumes.get_feed(request.server());
+  const VolumeEntryTable::ServerFeed& feed = database.volumes.get_feed(request.server());
   auto position = feed.ids_by_generation.upper_bound(start);
   for (size_t count = 0; position != feed.ids_by_generation.end(); ++position, ++count) {
     const auto [generation, id] = *position;

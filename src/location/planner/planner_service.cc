@@ -24,10 +24,10 @@ void PlannerService::add_handlers(rpc::Server& server) {
 }
 
 Task<Reply<pb::GetProtectionStatus>> PlannerService::get_protection_status(TimePoint deadline) {
-  CO_TRY(co_await replica_.synchronize(deadline));
+  CO_TRY(co_await state_machine_.synchronize(deadline));
   const CellView cell = observe_cell();
   pb::GetProtectionStatus::Reply reply;
-  const Database& database = replica_.get_database();
+  const Database& database = state_machine_.get_database();
   *reply.mutable_status() =
       summarize_protection(database, deviations_.list_deviations(database, cell));
   co_return reply;
@@ -36,7 +36,7 @@ Task<Reply<pb::GetProtectionStatus>> PlannerService::get_protection_status(TimeP
 CellView PlannerService::observe_cell() {
   const TimePoint now = Clock::now();
   return health_.observe_cell(
-      {replica_.get_database(), service_.get_loads(),
+      {state_machine_.get_database(), service_.get_loads(),
        [&](const std::string& server) { return activity_.is_unresponsive(server, now); }, now,
        get_wall_time_ns()});
 }
@@ -44,17 +44,19 @@ CellView PlannerService::observe_cell() {
 Task<> PlannerService::run_rounds() {
   while (true) {
     const TimePoint start_time = Clock::now();
-    const uint64_t generation = replica_.get_database().counters.generation();
+    const uint64_t generation = state_machine_.get_database().counters.generation();
     const bool is_sync_site = consensus_.get_status().role == raft::Role::kLeader;
-    if (replica_.is_isolated() || !is_sync_site) {
+    if (state_machine_.is_isolated() || !is_sync_site) {
       // A member that is cut off cannot tell the servers' silence from its own.
-      if (!replica_.is_isolated()) observe_cell();
+      if (!state_machine_.is_isolated()) observe_cell();
       publish_status({});
     } else {
       co_await run_round();
     }
-    co_await replica_.wait_until(
-        [&] { return is_sync_site && replica_.get_database().counters.generation() != generation; },
+    co_await state_machine_.wait_until(
+        [&] {
+          return is_sync_site && state_machine_.get_database().counters.generation() != generation;
+        },
         start_time + kMaxRoundInterval);
   }
 }
@@ -62,7 +64,8 @@ Task<> PlannerService::run_rounds() {
 Task<> PlannerService::run_round() {
   // A new sync site has yet to apply its log.
   if (const uint64_t term = consensus_.get_status().term; term != synchronized_term_) {
-    if (co_await replica_.synchronize(Clock::now() + kWriteTimeout)) synchronized_term_ = term;
+    if (co_await state_machine_.synchronize(Clock::now() + kWriteTimeout))
+      synchronized_term_ = term;
     co_return;
   }
   const TimePoint start_time = Clock::now();
@@ -70,11 +73,11 @@ Task<> PlannerService::run_round() {
   const Duration idle_time =
       std::max(kMinRoundInterval, kIdleTimeFactor * (Clock::now() - start_time));
   co_await commit_plan(std::move(plan));
-  co_await replica_.get_loop().sleep_for(idle_time);
+  co_await state_machine_.get_loop().sleep_for(idle_time);
 }
 
 Plan PlannerService::plan_round() {
-  const Database& database = replica_.get_database();
+  const Database& database = state_machine_.get_database();
   const CellView cell = observe_cell();
   const std::vector<AssessedVolume>& volumes = deviations_.list_deviations(database, cell);
   pb::ServerStatus status = describe_protection(database, cell, volumes);
@@ -86,7 +89,7 @@ Plan PlannerService::plan_round() {
 // An unknown outcome needs no retry: the next round plans from whatever was committed.
 Task<> PlannerService::commit_plan(Plan plan) {
   // A member of an earlier release would exit at the command.
-  if (get_common_rule_version(replica_.get_database()) < kPlannerRuleVersion) co_return;
+  if (get_common_rule_version(state_machine_.get_database()) < kPlannerRuleVersion) co_return;
   pb::ApplyPlan::Request request;
   request.mutable_steps()->Assign(plan.steps.begin(), plan.steps.end());
   const std::vector<pb::SpeedChange>& speed_changes = health_.get_speed_changes();

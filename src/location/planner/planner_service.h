@@ -9,13 +9,13 @@
 
 namespace cellfs::location {
 
-// Its coroutines run on the replica's loop.
+// Its coroutines run on the state machine's loop.
 class PlannerService {
  public:
-  PlannerService(Consensus& consensus, Replica& replica, DatabaseService& service,
+  PlannerService(Consensus& consensus, StateMachine& state_machine, DatabaseService& service,
                  ServerActivity& activity, auth::Identity identity)
       : consensus_(consensus),
-        replica_(replica),
+        state_machine_(state_machine),
         service_(service),
         activity_(activity),
         identity_(std::move(identity)) {}
@@ -35,7 +35,7 @@ class PlannerService {
   void publish_status(pb::ServerStatus status);
 
   Consensus& consensus_;
-  Replica& replica_;
+  StateMachine& state_machine_;
   DatabaseService& service_;
   ServerActivity& activity_;
   auth::Identity identity_;

@@ -23,7 +23,7 @@ class SnapshotEncoder {
   // The chunk that takes the next record.
   pb::SnapshotChunk& get_chunk();
 
-  VolumeTable& volumes_;
+  VolumeEntryTable& volumes_;
   pb::LogBase base_;
   std::vector<pb::SnapshotChunk> chunks_;  // Not yet encoded.
   size_t record_count_ = 0;

@@ -9,13 +9,13 @@ constexpr size_t kMaxQueuedCallCount = 1024;
 
 }  // namespace
 
-size_t CallQueue::get_lane_index(const FrameHeader& header) {
+size_t CallQueue::get_queue_index(const FrameHeader& header) {
   if (header.needs_credit == 0) return 0;
   return header.payload_size <= kMaxFragmentBytes ? 1 : 2;
 }
 
 bool CallQueue::is_full() const {
-  return lanes_[0].calls.size() + lanes_[1].calls.size() + lanes_[2].calls.size() >=
+  return queues_[0].calls.size() + queues_[1].calls.size() + queues_[2].calls.size() >=
          kMaxQueuedCallCount;
 }
 
@@ -42,13 +42,13 @@ void CallQueue::count_call(const QueuedCall& queued, int change) {
 
 void CallQueue::push(QueuedCall queued) {
   count_call(queued, 1);
-  Lane& lane = lanes_[get_lane_index(queued.header)];
-  (queued.is_reservation() ? lane.reservations : lane.calls).push_back(std::move(queued));
+  Queue& queue = queues_[get_queue_index(queued.header)];
+  (queued.is_reservation() ? queue.reservations : queue.calls).push_back(std::move(queued));
 }
 
 std::optional<QueuedCall> CallQueue::pop_sendable(const FrameQueue& output) {
-  for (Lane& lane : lanes_) {
-    std::list<QueuedCall>& calls = lane.reservations.empty() ? lane.calls : lane.reservations;
+  for (Queue& queue : queues_) {
+    std::list<QueuedCall>& calls = queue.reservations.empty() ? queue.calls : queue.reservations;
     if (calls.empty() || !can_send(calls.front().header, output)) continue;
     QueuedCall queued = std::move(calls.front());
     calls.pop_front();
@@ -61,17 +61,17 @@ std::optional<QueuedCall> CallQueue::pop_sendable(const FrameQueue& output) {
 std::list<QueuedCall> CallQueue::pop_withheld(TimePoint time) {
   std::list<QueuedCall> withheld;
   if (!is_server_busy_) return withheld;
-  std::list<QueuedCall>& priority_calls = lanes_[0].calls;
+  std::list<QueuedCall>& priority_calls = queues_[0].calls;
   for (auto queued = priority_calls.begin(); queued != priority_calls.end();) {
     const auto current = queued++;
     if (!current->is_client_lease_call || current->queue_time > time) continue;
     count_call(*current, -1);
     withheld.splice(withheld.end(), priority_calls, current);
   }
-  for (Lane& lane : std::span(lanes_).subspan(1)) {
-    while (!lane.calls.empty() && lane.calls.front().queue_time <= time) {
-      count_call(lane.calls.front(), -1);
-      withheld.splice(withheld.end(), lane.calls, lane.calls.begin());
+  for (Queue& queue : std::span(queues_).subspan(1)) {
+    while (!queue.calls.empty() && queue.calls.front().queue_time <= time) {
+      count_call(queue.calls.front(), -1);
+      withheld.splice(withheld.end(), queue.calls, queue.calls.begin());
     }
   }
   return withheld;
@@ -79,8 +79,8 @@ std::list<QueuedCall> CallQueue::pop_withheld(TimePoint time) {
 
 std::list<QueuedCall> CallQueue::pop_expired(TimePoint now, TimePoint& next_deadline) {
   std::list<QueuedCall> expired;
-  for (Lane& lane : lanes_) {
-    for (std::list<QueuedCall>* calls : {&lane.reservations, &lane.calls}) {
+  for (Queue& queue : queues_) {
+    for (std::list<QueuedCall>* calls : {&queue.reservations, &queue.calls}) {
       for (auto queued = calls->begin(); queued != calls->end();) {
         if (queued->call.get_server_deadline() > now) {
           next_deadline = std::min(next_deadline, queued++->call.get_server_deadline());
@@ -96,9 +96,9 @@ std::list<QueuedCall> CallQueue::pop_expired(TimePoint now, TimePoint& next_dead
 
 std::list<QueuedCall> CallQueue::pop_all(bool keeps_reservations) {
   std::list<QueuedCall> calls;
-  for (Lane& lane : lanes_) {
-    if (!keeps_reservations) calls.splice(calls.end(), lane.reservations);
-    calls.splice(calls.end(), lane.calls);
+  for (Queue& queue : queues_) {
+    if (!keeps_reservations) calls.splice(calls.end(), queue.reservations);
+    calls.splice(calls.end(), queue.calls);
   }
   for (const QueuedCall& queued : calls) count_call(queued, -1);
   return calls;
@@ -107,10 +107,10 @@ std::list<QueuedCall> CallQueue::pop_all(bool keeps_reservations) {
 TimePoint CallQueue::get_oldest_queue_time() const {
   TimePoint time = TimePoint::max();
   if (!is_server_busy_) return time;
-  const auto lease_call = std::ranges::find_if(lanes_[0].calls, &QueuedCall::is_client_lease_call);
-  if (lease_call != lanes_[0].calls.end()) time = lease_call->queue_time;
-  for (const Lane& lane : std::span(lanes_).subspan(1)) {
-    if (!lane.calls.empty()) time = std::min(time, lane.calls.front().queue_time);
+  const auto lease_call = std::ranges::find_if(queues_[0].calls, &QueuedCall::is_client_lease_call);
+  if (lease_call != queues_[0].calls.end()) time = lease_call->queue_time;
+  for (const Queue& queue : std::span(queues_).subspan(1)) {
+    if (!queue.calls.empty()) time = std::min(time, queue.calls.front().queue_time);
   }
   return time;
 }

@@ -31,13 +31,14 @@ class CallQueue {
   bool is_full() const;
   // Whether callers like that of `header` have been refused, and still wait for credit.
   bool has_reservations(const FrameHeader& header) const {
-    return !lanes_[get_lane_index(header)].reservations.empty();
+    return !queues_[get_queue_index(header)].reservations.empty();
   }
   bool has_reservations() const {
-    return std::ranges::any_of(lanes_, [](const Lane& lane) { return !lane.reservations.empty(); });
+    return std::ranges::any_of(queues_,
+                               [](const Queue& queue) { return !queue.reservations.empty(); });
   }
   bool has_calls_before(const FrameHeader& header) const {
-    return has_reservations(header) || !lanes_[get_lane_index(header)].calls.empty();
+    return has_reservations(header) || !queues_[get_queue_index(header)].calls.empty();
   }
 
   // `output` is the connection's.
@@ -71,15 +72,15 @@ class CallQueue {
   }
 
  private:
-  struct Lane {
+  struct Queue {
     std::list<QueuedCall> reservations;  // Older than `calls`.
     std::list<QueuedCall> calls;
   };
 
-  static size_t get_lane_index(const FrameHeader& header);
+  static size_t get_queue_index(const FrameHeader& header);
   void count_call(const QueuedCall& queued, int change);
 
-  std::array<Lane, 3> lanes_;
+  std::array<Queue, 3> queues_;
   size_t size_ = 0;
   sched::Credits backlog_;
   sched::CreditBalance balance_;

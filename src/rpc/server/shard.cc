@@ -98,11 +98,11 @@ void Shard::record_connection_refusal(pb::RefusalReason reason) {
 
 bool Shard::evict_within_budget() {
   const TimePoint now = Clock::now();
-  if (eviction_paid_time_ > now + kEvictionBurst) return false;
+  if (next_eviction_time_ > now + kEvictionBurst) return false;
   const Duration start_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   const bool has_evicted = evict_surplus_connection();
   const Duration cost = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
-  eviction_paid_time_ = std::max(eviction_paid_time_, now) + kEvictionTimeFactor * cost;
+  next_eviction_time_ = std::max(next_eviction_time_, now) + kEvictionTimeFactor * cost;
   return has_evicted;
 }
 

@@ -145,7 +145,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   int64_t gated_user_count_ = 0;  // As added to that of the CreditService.
   MemoryBudget memory_budget_;
   bool is_eviction_scheduled_ = false;
-  TimePoint eviction_paid_time_;  // When the budget will have covered all past evictions.
+  TimePoint next_eviction_time_;  // When the budget will have covered all past evictions.
   std::vector<std::shared_ptr<LoadSample>> samples_;
   ShardMetrics metrics_;
   Timer credit_timer_{loop_};

@@ -80,7 +80,7 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   options.compaction_readahead_size = kMiB;
   options.avoid_unnecessary_blocking_io = true;
   options.skip_stats_update_on_db_open = true;
-  // After ENOSPC, RocksDB resumes only when this much is free. The ballast must be enough.
+  // After ENOSPC, RocksDB resumes only when this much is free. The reserve file must be enough.
   options.write_buffer_size = 64 * kKiB;
   options.allow_fallocate = false;
   options.info_log = std::make_shared<ErrorLogger>();

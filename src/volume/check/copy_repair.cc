@@ -20,28 +20,28 @@ bool has_snapshot(const pb::StoredCopyInfo& copy, const pb::Snapshot& snapshot) 
   });
 }
 
-bool is_intact(const Survey& survey, InodeId inode) {
-  const auto found = survey.inodes.find(inode);
-  return found != survey.inodes.end() && !found->second.is_malformed;
+bool is_intact(const VolumeScan& scan, InodeId inode) {
+  const auto found = scan.inodes.find(inode);
+  return found != scan.inodes.end() && !found->second.is_malformed;
 }
 
 }  // namespace
 
 Result<> CopyRepair::find_losses(const pb::StoredCopyInfo& copy, bool is_prefix) {
   TRY(erase_incomplete_inode(volume_, guard_));
-  TRY_ASSIGN(survey_, survey_volume(volume_, /*scrubs_data=*/false));
-  if (!survey_.recorded_usage)
+  TRY_ASSIGN(scan_, scan_volume(volume_, /*scrubs_data=*/false));
+  if (!scan_.recorded_usage)
     return make_error(ErrorCode::kClaimed, "the volume is receiving a change stream");
-  paths_.emplace(survey_);
-  for (const auto& [directory, inode] : survey_.inodes) {
-    survey_.visit_entries(directory, [&](const Entry& entry) {
-      if (!is_intact(survey_, entry.inode)) progress_.names.emplace(entry.inode, entry.name);
+  paths_.emplace(scan_);
+  for (const auto& [directory, inode] : scan_.inodes) {
+    scan_.visit_entries(directory, [&](const Entry& entry) {
+      if (!is_intact(scan_, entry.inode)) progress_.names.emplace(entry.inode, entry.name);
     });
   }
-  next_inode_ = compute_usage(survey_).next_inode;
+  next_inode_ = compute_usage(scan_).next_inode;
   copy_version_ = copy.volume_version();
-  const uint64_t version = survey_.recorded_usage->version;
-  if (version < survey_.max_version) return {};  // The version is lost, so it proves nothing.
+  const uint64_t version = scan_.recorded_usage->version;
+  if (version < scan_.max_version) return {};  // The version is lost, so it proves nothing.
   is_prefix &= copy_version_ <= version;
   if (is_prefix) common_version_ = copy_version_;
   if (common_version_ == version) {
@@ -87,7 +87,7 @@ Result<> CopyRepair::add_record(pb::StreamRecord& record) {
                       record.entry().type()};
     const auto directory = entries_by_directory_.find(inode_);
     if (directory != entries_by_directory_.end()) directory->second.push_back(entry);
-    if (!is_intact(survey_, inode_)) progress_.names.emplace(entry.inode, entry.name);
+    if (!is_intact(scan_, inode_)) progress_.names.emplace(entry.inode, entry.name);
   }
   if (target_ == InodeId{}) return {};
   batch_bytes_ += record.ByteSizeLong();
@@ -100,14 +100,14 @@ void CopyRepair::begin_inode(pb::Attributes& attributes) {
   inode_ = InodeId{attributes.inode()};
   target_ = {};
   if (attributes.version() > common_version_) diverged_inodes_.insert(inode_);
-  if (attributes.link_count() == 0 || is_intact(survey_, inode_)) return;
+  if (attributes.link_count() == 0 || is_intact(scan_, inode_)) return;
   const std::string path = paths_->get_path(inode_);
   if (attributes.version() <= base_version_ && !changed_inodes_.contains(inode_)) {
     target_ = inode_;
     return progress_.actions.push_back(fmt::format("{}: taken from the standby", path));
   }
   const bool was_deleted =
-      inode_ != kRootInode && !survey_.inodes.contains(inode_) && !progress_.names.contains(inode_);
+      inode_ != kRootInode && !scan_.inodes.contains(inode_) && !progress_.names.contains(inode_);
   if (was_deleted) return;
   if (attributes.type() == pb::FILE_TYPE_DIRECTORY) {
     entries_by_directory_.try_emplace(inode_);
@@ -144,7 +144,7 @@ Result<> CopyRepair::commit_batch(InodeId incomplete_inode) {
 Result<> CopyRepair::commit_repair(const TransactionHook& body) {
   TRY(volume_.mutate_and_wait([&](Transaction& transaction) -> Result<> {
     TRY(run_hook(guard_, transaction));
-    if (!has_committed_) TRY(begin_repair(transaction, survey_.snapshot));
+    if (!has_committed_) TRY(begin_repair(transaction, scan_.snapshot));
     ChangeSet& changes = transaction.get_change_set();
     changes.raise_version();
     changes.get_usage().next_inode = std::max(changes.get_usage().next_inode, next_inode_);

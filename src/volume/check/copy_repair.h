@@ -8,7 +8,7 @@
 #include <set>
 
 #include "volume/check.h"
-#include "volume/check/survey.h"
+#include "volume/check/volume_scan.h"
 
 namespace cellfs::volume {
 
@@ -36,7 +36,7 @@ class CopyRepair {
 
   const Volume& volume_;
   const TransactionHook guard_;
-  Survey survey_;
+  VolumeScan scan_;
   std::optional<PathIndex> paths_;
   RepairProgress progress_;
   bool has_committed_ = false;

@@ -8,7 +8,7 @@
 #include "store/checkpoint_file.h"
 #include "store/read_retry.h"
 #include "volume/check.h"
-#include "volume/check/survey.h"
+#include "volume/check/volume_scan.h"
 #include "volume/node_differences.h"
 #include "volume/reclaim/relocation.h"
 
@@ -122,9 +122,9 @@ NodeKey get_page_key(const pb::DamagedRange& range) {
 
 // Returns nothing if the data is lost, or its snapshot was deleted. The caller holds the history
 // mutex, so that the blob does not move.
-Result<std::optional<store::BlobPointer>> find_blob(VolumeState& state, const Survey& survey,
+Result<std::optional<store::BlobPointer>> find_blob(VolumeState& state, const VolumeScan& scan,
                                                     const pb::DamagedRange& range) {
-  const SnapshotId snapshot{range.snapshot_id() != 0 ? range.snapshot_id() : survey.snapshot->id()};
+  const SnapshotId snapshot{range.snapshot_id() != 0 ? range.snapshot_id() : scan.snapshot->id()};
   const Result<NodePtr> node = View(state, snapshot).get_node(get_page_key(range));
   if (!node && node.error().code == ErrorCode::kStale) return std::nullopt;
   TRY(node);
@@ -134,28 +134,28 @@ Result<std::optional<store::BlobPointer>> find_blob(VolumeState& state, const Su
 }
 
 // Removes the ranges that are intact now. Returns whether a read of another one failed.
-Result<bool> remove_intact_ranges(VolumeState& state, Survey& survey) {
+Result<bool> remove_intact_ranges(VolumeState& state, VolumeScan& scan) {
   bool has_read_error = false;
-  for (pb::DamagedRange& range : std::exchange(survey.damaged_ranges, {})) {
+  for (pb::DamagedRange& range : std::exchange(scan.damaged_ranges, {})) {
     const std::lock_guard lock(state.get_context().history_mutex);
-    TRY_ASSIGN(const auto pointer, find_blob(state, survey, range));
+    TRY_ASSIGN(const auto pointer, find_blob(state, scan, range));
     if (pointer) {
       TRY_ASSIGN(const store::InspectedBlob blob,
                  state.get_store().get_blob_reader().inspect_blob(*pointer));
       if (blob.state == store::BlobState::kIntact) continue;
       has_read_error |= blob.state == store::BlobState::kUnreadable;
     }
-    survey.damaged_ranges.push_back(std::move(range));
+    scan.damaged_ranges.push_back(std::move(range));
   }
   return has_read_error;
 }
 
 // Zeros in a snapshot would pass for its contents, so the range stays unreadable.
-Result<> mark_lost_in_snapshots(const Volume& volume, const Survey& survey,
+Result<> mark_lost_in_snapshots(const Volume& volume, const VolumeScan& scan,
                                 const pb::DamagedRange& range, const TransactionHook& guard) {
   VolumeState& state = volume.get_state();
   const std::lock_guard lock(state.get_context().history_mutex);
-  TRY_ASSIGN(const auto blob, find_blob(state, survey, range));
+  TRY_ASSIGN(const auto blob, find_blob(state, scan, range));
   if (!blob) return {};
   Relocation relocation{.moves = {{*blob, store::BlobPointer{}}}};
   TRY_ASSIGN(relocation.versions, load_all_versions(state, get_page_key(range)));
@@ -167,11 +167,11 @@ Result<> mark_lost_in_snapshots(const Volume& volume, const Survey& survey,
 }
 
 // A read error is a bad sector only if it lasts while the disk serves other reads.
-Result<> confirm_damage(VolumeState& state, Survey& survey) {
+Result<> confirm_damage(VolumeState& state, VolumeScan& scan) {
   const store::StoreOptions& options = state.get_store().get_options();
   for (const TimePoint end_time = Clock::now() + options.bad_sector_timeout;;) {
     const bool is_last_pass = Clock::now() >= end_time;
-    TRY_ASSIGN(const bool has_read_error, remove_intact_ranges(state, survey));
+    TRY_ASSIGN(const bool has_read_error, remove_intact_ranges(state, scan));
     if (!has_read_error) return {};
     TRY(store::check_disk_is_readable(options.directory));
     if (is_last_pass) return {};
@@ -207,17 +207,16 @@ Result<uint32_t> replace_damaged_data(
 
 Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
                                                        const TransactionHook& guard) {
-  TRY_ASSIGN(Survey survey, survey_volume(volume, /*scrubs_data=*/true));
-  TRY(scrub_older_snapshots(volume, survey));
-  TRY(confirm_damage(volume.get_state(), survey));
-  auto live_ranges = std::views::filter(survey.damaged_ranges, [](const pb::DamagedRange& range) {
-    return range.snapshot_id() == 0;
-  });
+  TRY_ASSIGN(VolumeScan scan, scan_volume(volume, /*scrubs_data=*/true));
+  TRY(scrub_older_snapshots(volume, scan));
+  TRY(confirm_damage(volume.get_state(), scan));
+  auto live_ranges = std::views::filter(
+      scan.damaged_ranges, [](const pb::DamagedRange& range) { return range.snapshot_id() == 0; });
   TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
     TRY(run_hook(guard, transaction));
     for (const pb::DamagedRange& range : live_ranges) {
       TRY_ASSIGN(const InodePtr file, transaction.get_inode(InodeId{range.inode()}));
-      if (file->attributes().data_version() > survey.snapshot->volume_version()) {
+      if (file->attributes().data_version() > scan.snapshot->volume_version()) {
         return make_error(ErrorCode::kConflict, "{} was written during the scrub; try again",
                           range.path());
       }
@@ -227,9 +226,9 @@ Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
     }
     return {};
   }));
-  for (const pb::DamagedRange& range : survey.damaged_ranges)
-    TRY(mark_lost_in_snapshots(volume, survey, range, guard));
-  return survey.damaged_ranges;
+  for (const pb::DamagedRange& range : scan.damaged_ranges)
+    TRY(mark_lost_in_snapshots(volume, scan, range, guard));
+  return scan.damaged_ranges;
 }
 
 Result<std::vector<pb::DamagedRange>> inject_damage(const Volume& volume, uint64_t seed) {
@@ -243,10 +242,10 @@ Result<std::vector<pb::DamagedRange>> inject_damage(const Volume& volume, uint64
                       extent.blob_offset + random() % extent.length));
   lock.unlock();
 
-  TRY_ASSIGN(Survey survey, survey_volume(volume, /*scrubs_data=*/true));
-  std::erase_if(survey.damaged_ranges,
+  TRY_ASSIGN(VolumeScan scan, scan_volume(volume, /*scrubs_data=*/true));
+  std::erase_if(scan.damaged_ranges,
                 [&](const pb::DamagedRange& range) { return InodeId{range.inode()} != inode; });
-  return std::move(survey.damaged_ranges);
+  return std::move(scan.damaged_ranges);
 }
 
 }  // namespace cellfs::volume

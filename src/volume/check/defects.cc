@@ -9,9 +9,9 @@ namespace {
 // Walks the directory tree, and then each subtree that is cut off from it.
 class TreeChecker {
  public:
-  TreeChecker(const Survey& survey, std::vector<Defect>& defects)
-      : survey_(survey),
-        inodes_(survey.inodes),
+  TreeChecker(const VolumeScan& scan, std::vector<Defect>& defects)
+      : scan_(scan),
+        inodes_(scan.inodes),
         defects_(defects),
         name_counts_(inodes_.size()),
         has_parent_name_(inodes_.size()) {}
@@ -28,7 +28,7 @@ class TreeChecker {
       if (inode.type == pb::FILE_TYPE_DIRECTORY) continue;
       check_link_count(id, get_name_count(id));
       // Release 0.1.0 could leave an intact file so, and its volume must stay online.
-      if (survey_.has_lost_metadata && get_name_count(id) > 0 && !has_parent_name_[get_index(id)])
+      if (scan_.has_lost_metadata && get_name_count(id) > 0 && !has_parent_name_[get_index(id)])
         defects_.push_back({.kind = DefectKind::kLostParentName, .inode = id});
     }
   }
@@ -46,8 +46,8 @@ class TreeChecker {
       const InodeId directory = directories.back();
       directories.pop_back();
       const size_t earlier_count = directories.size();
-      survey_.visit_entries(
-          directory, [&](const Entry& entry) { check_entry(directory, entry, directories); });
+      scan_.visit_entries(directory,
+                          [&](const Entry& entry) { check_entry(directory, entry, directories); });
       check_link_count(directory, 2 + directories.size() - earlier_count);
     }
   }
@@ -74,7 +74,7 @@ class TreeChecker {
     std::set<InodeId> named_inodes;
     for (const auto& [id, inode] : inodes_) {
       if (get_name_count(id) > 0) continue;
-      survey_.visit_entries(id, [&](const Entry& entry) { named_inodes.insert(entry.inode); });
+      scan_.visit_entries(id, [&](const Entry& entry) { named_inodes.insert(entry.inode); });
     }
     const auto add_subtree = [this](InodeId id) {
       if (get_name_count(id) > 0) return;
@@ -101,21 +101,21 @@ class TreeChecker {
     defects_.push_back({DefectKind::kWrongLinkCount, inode, {}, link_count});
   }
 
-  const Survey& survey_;
-  const SurveyedInodes& inodes_;
+  const VolumeScan& scan_;
+  const ScannedInodes& inodes_;
   std::vector<Defect>& defects_;
   std::vector<uint32_t> name_counts_;  // By index in inodes_. 0: not reached.
   std::vector<bool> has_parent_name_;  // By the same index.
 };
 
-void count_names_by_directory(const Survey& survey, std::vector<Defect>& defects) {
+void count_names_by_directory(const VolumeScan& scan, std::vector<Defect>& defects) {
   std::map<InodeId, Defect*> defects_by_file;
   for (Defect& defect : defects) {
     if (defect.kind == DefectKind::kWrongLinkCount) defects_by_file[defect.inode] = &defect;
   }
   if (defects_by_file.empty()) return;
-  for (const auto& [directory, inode] : survey.inodes) {
-    survey.visit_entries(directory, [&](const Entry& entry) {
+  for (const auto& [directory, inode] : scan.inodes) {
+    scan.visit_entries(directory, [&](const Entry& entry) {
       const auto found = defects_by_file.find(entry.inode);
       if (found != defects_by_file.end()) ++found->second->name_counts[directory];
     });
@@ -124,30 +124,30 @@ void count_names_by_directory(const Survey& survey, std::vector<Defect>& defects
 
 }  // namespace
 
-VolumeUsage compute_usage(const Survey& survey) {
-  VolumeUsage usage = survey.recorded_usage.value_or(VolumeUsage{});
-  usage.used_bytes = survey.used_bytes;
-  usage.file_count = survey.inodes.size();
-  if (!survey.inodes.empty()) {
+VolumeUsage compute_usage(const VolumeScan& scan) {
+  VolumeUsage usage = scan.recorded_usage.value_or(VolumeUsage{});
+  usage.used_bytes = scan.used_bytes;
+  usage.file_count = scan.inodes.size();
+  if (!scan.inodes.empty()) {
     usage.next_inode =
-        std::max(usage.next_inode, std::to_underlying(survey.inodes.rbegin()->first) + 1);
+        std::max(usage.next_inode, std::to_underlying(scan.inodes.rbegin()->first) + 1);
   }
   return usage;
 }
 
-std::vector<Defect> find_defects(const Survey& survey) {
+std::vector<Defect> find_defects(const VolumeScan& scan) {
   std::vector<Defect> defects;
-  for (const auto& [id, inode] : survey.inodes) {
+  for (const auto& [id, inode] : scan.inodes) {
     if (inode.is_malformed) defects.push_back({.kind = DefectKind::kMalformedInode, .inode = id});
   }
-  TreeChecker(survey, defects).check_tree();
-  count_names_by_directory(survey, defects);
-  if (survey.recorded_usage && *survey.recorded_usage != compute_usage(survey))
+  TreeChecker(scan, defects).check_tree();
+  count_names_by_directory(scan, defects);
+  if (scan.recorded_usage && *scan.recorded_usage != compute_usage(scan))
     defects.push_back({.kind = DefectKind::kWrongUsage});
-  if (survey.recorded_usage && survey.recorded_usage->version < survey.max_version) {
+  if (scan.recorded_usage && scan.recorded_usage->version < scan.max_version) {
     defects.push_back({.kind = DefectKind::kLostVersion});
   }
-  if (survey.has_lost_metadata) defects.push_back({.kind = DefectKind::kLostMetadata});
+  if (scan.has_lost_metadata) defects.push_back({.kind = DefectKind::kLostMetadata});
   std::ranges::sort(defects, {}, [](const Defect& defect) {
     return std::tie(defect.kind, defect.inode, defect.entry.name);
   });

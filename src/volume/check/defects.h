@@ -1,7 +1,7 @@
 // The consistency rules of a volume. No I/O.
 #pragma once
 
-#include "volume/check/survey.h"
+#include "volume/check/volume_scan.h"
 
 namespace cellfs::volume {
 
@@ -28,9 +28,9 @@ struct Defect {
   std::map<InodeId, uint32_t> name_counts = {};  // By directory, with a file's wrong link count.
 };
 
-std::vector<Defect> find_defects(const Survey& survey);  // Ascending by kind.
+std::vector<Defect> find_defects(const VolumeScan& scan);  // Ascending by kind.
 std::string describe_defect(const Defect& defect, const PathIndex& paths);
 
-VolumeUsage compute_usage(const Survey& survey);
+VolumeUsage compute_usage(const VolumeScan& scan);
 
 }  // namespace cellfs::volume

@@ -72,15 +72,15 @@ void correct_link_directories(pb::Node& file, std::map<InodeId, uint32_t> name_c
   }
 }
 
-Result<> repair_defect(Transaction& transaction, const Survey& survey, const Defect& defect,
+Result<> repair_defect(Transaction& transaction, const VolumeScan& scan, const Defect& defect,
                        const RepairProgress& progress) {
   ChangeSet& changes = transaction.get_change_set();
-  const VolumeUsage usage = compute_usage(survey);
+  const VolumeUsage usage = compute_usage(scan);
   changes.get_usage().next_inode = std::max(changes.get_usage().next_inode, usage.next_inode);
   changes.raise_version();
   switch (defect.kind) {
     case DefectKind::kLostVersion:
-      changes.get_usage().version = survey.max_version + 1;
+      changes.get_usage().version = scan.max_version + 1;
       return {};
     case DefectKind::kMalformedInode:
     case DefectKind::kMissingRoot:
@@ -118,22 +118,23 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
 }
 
 // Repairs the defects of the first kind, since those of later kinds may be their consequences.
-Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, const Survey& survey,
-                           std::vector<Defect> defects, RepairProgress& progress) {
+Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard,
+                           const VolumeScan& scan, std::vector<Defect> defects,
+                           RepairProgress& progress) {
   std::erase_if(
       defects, [kind = defects.front().kind](const Defect& defect) { return defect.kind != kind; });
   for (size_t first = 0; first < defects.size(); first += kDefectsPerCommit) {
     TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
       TRY(run_hook(guard, transaction));
-      if (progress.actions.empty()) TRY(begin_repair(transaction, survey.snapshot));
+      if (progress.actions.empty()) TRY(begin_repair(transaction, scan.snapshot));
       for (size_t index = first; index < std::min(defects.size(), first + kDefectsPerCommit);
            ++index) {
-        TRY(repair_defect(transaction, survey, defects[index], progress));
+        TRY(repair_defect(transaction, scan, defects[index], progress));
       }
       return {};
     }));
   }
-  const PathIndex paths(survey);
+  const PathIndex paths(scan);
   for (const Defect& defect : defects)
     progress.actions.push_back("repaired: " + describe_defect(defect, paths));
   return {};
@@ -142,14 +143,14 @@ Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, c
 }  // namespace
 
 Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot) {
-  TRY_ASSIGN(Survey survey, survey_volume(volume, scrubs_data, std::move(snapshot)));
-  if (scrubs_data) TRY(scrub_older_snapshots(volume, survey));
+  TRY_ASSIGN(VolumeScan scan, scan_volume(volume, scrubs_data, std::move(snapshot)));
+  if (scrubs_data) TRY(scrub_older_snapshots(volume, scan));
   pb::CheckResult result;
   result.set_volume_id(volume.get_info().metadata->volume().id());
-  result.set_scrubbed_bytes(survey.scrubbed_bytes);
-  result.mutable_damaged_ranges()->Add(survey.damaged_ranges.begin(), survey.damaged_ranges.end());
-  if (const std::vector<Defect> defects = find_defects(survey); !defects.empty()) {
-    const PathIndex paths(survey);
+  result.set_scrubbed_bytes(scan.scrubbed_bytes);
+  result.mutable_damaged_ranges()->Add(scan.damaged_ranges.begin(), scan.damaged_ranges.end());
+  if (const std::vector<Defect> defects = find_defects(scan); !defects.empty()) {
+    const PathIndex paths(scan);
     for (const Defect& defect : defects)
       result.add_structure_problems(describe_defect(defect, paths));
   }
@@ -161,12 +162,12 @@ Result<std::vector<std::string>> repair_structure(const Volume& volume,
                                                   RepairProgress progress) {
   TRY(erase_incomplete_inode(volume, guard));
   for (int pass = 0; pass < kMaxRepairPassCount; ++pass) {
-    TRY_ASSIGN(const Survey survey, survey_volume(volume, /*scrubs_data=*/false));
-    std::vector<Defect> defects = find_defects(survey);
+    TRY_ASSIGN(const VolumeScan scan, scan_volume(volume, /*scrubs_data=*/false));
+    std::vector<Defect> defects = find_defects(scan);
     if (defects.empty()) return std::move(progress.actions);
-    if (!survey.recorded_usage)
+    if (!scan.recorded_usage)
       return make_error(ErrorCode::kClaimed, "the volume is receiving a change stream");
-    TRY(repair_first_kind(volume, guard, survey, std::move(defects), progress));
+    TRY(repair_first_kind(volume, guard, scan, std::move(defects), progress));
   }
   return make_error(ErrorCode::kCorrupt,
                     "the structure is still damaged after {} passes; restore the volume",

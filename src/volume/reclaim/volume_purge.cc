@@ -36,8 +36,8 @@ class VolumePurge {
     // This fails, but only after the volume's earlier transactions are durable.
     std::ignore = volume_->mutate_and_wait({});
     TRY_ASSIGN(const auto next_key,
-               store_.get_index().get(make_catalog_key(CatalogTable::kRemoved, id_)));
-    unreleased_nodes_ = make_volume_range(id_, VolumeTable::kNodes);
+               store_.get_index().get(make_catalog_key(CatalogKeyspace::kRemoved, id_)));
+    unreleased_nodes_ = make_volume_range(id_, VolumeKeyspace::kNodes);
     unreleased_nodes_->begin = std::max(unreleased_nodes_->begin, next_key.value_or(""));
     return {};
   }
@@ -50,7 +50,7 @@ class VolumePurge {
       for (const store::BlobPointer& blob : get_owned_blobs(node.get())) batch.release_blob(blob);
     }
     if (batch.get_operations().empty() && !unreleased_nodes_->is_empty()) return {};
-    batch.put(make_catalog_key(CatalogTable::kRemoved, id_), unreleased_nodes_->begin);
+    batch.put(make_catalog_key(CatalogKeyspace::kRemoved, id_), unreleased_nodes_->begin);
     return commit_batch(std::move(batch));
   }
 
@@ -59,7 +59,8 @@ class VolumePurge {
     store::Batch batch;
     for (const store::KeyValue& entry : entries) batch.erase(entry.key);
     if (!remaining_keys_->is_empty()) return commit_batch(std::move(batch));
-    for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved})
+    for (const auto table :
+         {CatalogKeyspace::kMetadata, CatalogKeyspace::kUsage, CatalogKeyspace::kRemoved})
       batch.erase(make_catalog_key(table, id_));
     TRY(commit_batch(std::move(batch)));
     catalog_.erase_volume(id_);

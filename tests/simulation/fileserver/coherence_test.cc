@@ -73,13 +73,13 @@ struct Server {
   Server(uint64_t first_epoch, TimePoint recovery_end, std::span<LeaseRecord> record_file,
          TimePoint now)
       : recovery_end(recovery_end),
-        horizon(recovery_end),
+        max_lease_expiry(recovery_end),
         records(record_file, kLease, now),
         sessions(kLease, first_epoch, &records),
         callbacks({.max_callback_count = 32, .shard_count = 1, .recovery_end = recovery_end}) {}
 
   TimePoint recovery_end;
-  TimePoint horizon;  // Of the leases without a record.
+  TimePoint max_lease_expiry;  // Of the leases without a record.
   bool is_stopping = false;
   LeaseRecordTable records;
   SessionTable sessions;
@@ -147,7 +147,7 @@ class Simulation {
   void crash_server() {
     if (draw_below(2) == 0) {
       crash_time_ = now_;
-      return replace_server(server_->horizon);
+      return replace_server(server_->max_lease_expiry);
     }
     ++counters_.power_loss_count;
     clear_record_file();
@@ -256,7 +256,7 @@ class Simulation {
   }
 
   void record_lease(const Session& session) {
-    if (session.has_unrecorded_lease()) server_->horizon = now_ + kLease;
+    if (session.has_unrecorded_lease()) server_->max_lease_expiry = now_ + kLease;
   }
 
   void renew_lease(Client& client) {

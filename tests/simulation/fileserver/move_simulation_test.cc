@@ -14,8 +14,8 @@ namespace {
 
 struct Server {
   std::string name;
-  VolumeFacts disk;
-  VolumeFacts old_disk;
+  LocalVolumeStatus disk;
+  LocalVolumeStatus old_disk;
   size_t entry_index = 0;
   uint64_t claim = 0;  // The fencing number under which it blocks writes.
   uint64_t claim_job_id = 0;
@@ -34,7 +34,7 @@ class MoveSimulation {
   MoveSimulation(uint64_t seed, StepCounts& step_counts)
       : random_(seed), damages_disks_(seed % 2 == 1), step_counts_(step_counts) {
     history_.emplace_back().set_server(servers_[0].name);
-    servers_[0].disk.read_write = CopyFacts{.metadata = metadata_};
+    servers_[0].disk.read_write = LocalCopyStatus{.metadata = metadata_};
   }
 
   void run() {
@@ -112,7 +112,7 @@ class MoveSimulation {
     server.claim = 0;
     server.entry_index = history_.size() - 1;
     if (!damages_disk) return;
-    server.disk = random_() % 3 == 0 ? VolumeFacts() : server.old_disk;
+    server.disk = random_() % 3 == 0 ? LocalVolumeStatus() : server.old_disk;
     for (auto* copy : {&server.disk.read_write, &server.disk.incoming}) {
       if (*copy) mark_rolled_back((*copy)->state);
     }
@@ -127,7 +127,7 @@ class MoveSimulation {
     const pb::VolumeEntry entry = history_[server.entry_index];
     const Step step = plan_step();
     ++step_counts_[step];
-    std::optional<CopyFacts>& copy = server.disk.read_write;
+    std::optional<LocalCopyStatus>& copy = server.disk.read_write;
     if (step == Step::kCopyToTarget) {
       send_data(server, entry, server.claim = ++last_fencing_number_);
     } else if (step == Step::kSendDecision) {
@@ -164,9 +164,9 @@ class MoveSimulation {
     request.set_is_rolled_back(source.disk.read_write->state.phase() == pb::COPY_PHASE_HANDED_OFF);
     network_.push_back({&target, [&, request, version = source.disk.read_write->version] {
                           if (!check_stage_order(target.disk, request)) return;
-                          std::optional<CopyFacts>& copy = target.disk.incoming;
+                          std::optional<LocalCopyStatus>& copy = target.disk.incoming;
                           if (!copy || copy->state.job_id() != request.job_id())
-                            copy = CopyFacts{.metadata = metadata_};
+                            copy = LocalCopyStatus{.metadata = metadata_};
                           copy->version = version;
                           copy->state.set_phase(pb::COPY_PHASE_STAGED);
                           copy->state.set_job_id(request.job_id());
@@ -177,7 +177,7 @@ class MoveSimulation {
 
   void send_decision(Server& source, const pb::VolumeEntry& entry) {
     const auto get_decision = [&source, entry] {
-      return make_decision(entry, source.disk.read_write.value_or(CopyFacts()).state);
+      return make_decision(entry, source.disk.read_write.value_or(LocalCopyStatus()).state);
     };
     Server& target = find_target(entry);
     network_.push_back({&target, [&, entry, get_decision, decision = get_decision()] {

@@ -11,7 +11,7 @@ namespace cellfs::fileserver {
 namespace {
 
 struct Holder {
-  CopyFacts get_facts() const {
+  LocalCopyStatus get_status() const {
     auto metadata = std::make_shared<pb::VolumeMetadata>();
     metadata->mutable_volume()->set_is_replica(name != "source");
     std::map<SnapshotId, pb::Snapshot> snapshots;
@@ -62,7 +62,7 @@ class ReleaseSimulation {
     EXPECT_FALSE(history_.back().has_job());
     EXPECT_GT(history_.back().release(), 0);
     for (const Holder& holder : {source_, copies_[0], copies_[1], copies_[2]}) {
-      EXPECT_EQ(get_current_release(*holder.get_facts().metadata), history_.back().release());
+      EXPECT_EQ(get_current_release(*holder.get_status().metadata), history_.back().release());
       EXPECT_LE(holder.labels.size(), kRetainedReleaseCount);
       EXPECT_EQ(holder.sealed, SnapshotId{});
     }
@@ -117,7 +117,7 @@ class ReleaseSimulation {
 
   void run_source_step() {
     const pb::VolumeEntry& entry = history_[source_.entry_index];
-    const Step step = plan_volume_step(source_.name, &entry, {.read_write = source_.get_facts()});
+    const Step step = plan_volume_step(source_.name, &entry, {.read_write = source_.get_status()});
     if (step == Step::kUpdateVolume) return update_labels(source_, entry);
     if (step == Step::kFailJob) return end_job(false);
     if (step != Step::kRelease) return;
@@ -158,7 +158,7 @@ class ReleaseSimulation {
   void run_replica_step(Holder& copy) {
     const auto plan_step = [&] {
       return plan_replica_step(copy.name, &history_[copy.entry_index],
-                               {.replica = copy.get_facts()});
+                               {.replica = copy.get_status()});
     };
     if (requires_current_entry(plan_step())) copy.entry_index = history_.size() - 1;
     const Step step = plan_step();
@@ -167,14 +167,14 @@ class ReleaseSimulation {
     if (step == Step::kUpdateReplica) update_labels(copy, entry);
     if (step == Step::kDiscardRelease) copy.sealed = {};
     if (step == Step::kCatchUp && (copy.sealed == released || source_.holds_snapshot(released))) {
-      EXPECT_GT(entry.release(), get_current_release(*copy.get_facts().metadata));
+      EXPECT_GT(entry.release(), get_current_release(*copy.get_status().metadata));
       copy.labels[make_release_label(entry.release())] = released;
       copy.sealed = {};
     }
   }
 
   static void update_labels(Holder& holder, const pb::VolumeEntry& entry) {
-    for (const auto& [label, snapshot] : plan_label_changes(entry, holder.get_facts())) {
+    for (const auto& [label, snapshot] : plan_label_changes(entry, holder.get_status())) {
       holder.labels[label] = snapshot;
       if (snapshot == SnapshotId{}) holder.labels.erase(label);
     }

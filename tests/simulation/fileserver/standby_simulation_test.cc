@@ -37,7 +37,7 @@ using ActionCounts = std::map<ActionKind, uint64_t>;
 using Outcome = std::optional<Result<PeerReply>>;  // Absent while the action runs.
 
 struct RunningAction {
-  Lane lane{};
+  ActionSlot slot{};
   std::function<Outcome()> poll;
 };
 
@@ -397,10 +397,10 @@ class StandbySimulation {
     Process& process = *server.process;
     for (const Action& action : process.controller.step(event, observe_volume(server)).actions) {
       ++action_counts_[action.kind];
-      if (!action.lane) {
+      if (!action.slot) {
         run_immediate_action(server, action);
-      } else if (action.lane != Lane::kJob) {
-        process.actions.push_back({*action.lane, start_action(server, action)});
+      } else if (action.slot != ActionSlot::kJob) {
+        process.actions.push_back({*action.slot, start_action(server, action)});
       }
     }
   }
@@ -411,7 +411,7 @@ class StandbySimulation {
     std::swap(actions[random_() % actions.size()], actions.back());
     Outcome outcome = actions.back().poll();
     if (!outcome) return;
-    const ActionEnded event{actions.back().lane, *std::move(outcome)};
+    const ActionEnded event{actions.back().slot, *std::move(outcome)};
     actions.pop_back();
     deliver_event(server, event);
   }
@@ -578,7 +578,7 @@ class StandbySimulation {
     Process& standby = *peer.process;
     if (!is_connected(server.index, peer.index) || now_ < peer.pause_end || !standby.entry_index ||
         standby.has_failed_disk || server.process->has_failed_disk ||
-        standby.controller.is_running(Lane::kRole) ||
+        standby.controller.is_running(ActionSlot::kRole) ||
         (peer.disk && peer.disk->is_primary && peer.disk->paired_term != 0)) {
       return busy;
     }

@@ -7,7 +7,7 @@ namespace {
 
 using fileserver::Action;
 using fileserver::ActionKind;
-using fileserver::Lane;
+using fileserver::ActionSlot;
 using fileserver::PeerReply;
 
 constexpr Duration kFullCopyDuration = 10s;  // Of a volume of the mean size.
@@ -94,15 +94,15 @@ bool SimulatedCell::deliver_event(Server& server, uint64_t id, const fileserver:
       process.controller.step(event, observe_volume(server, *database_.volumes.find_by_id(id)));
   std::vector<fileserver::Event> events;
   for (const Action& action : decision.actions) {
-    if (action.lane == Lane::kTransfer) {
+    if (action.slot == ActionSlot::kTransfer) {
       process.transfer = action;
       process.transfer_progress = 0s;
-    } else if (action.lane) {
-      events.emplace_back(fileserver::ActionEnded{*action.lane, run_action(server, id, action)});
+    } else if (action.slot) {
+      events.emplace_back(fileserver::ActionEnded{*action.slot, run_action(server, id, action)});
     } else if (action.kind == ActionKind::kCancelTransfer) {
       process.transfer.reset();
-      events.emplace_back(
-          fileserver::ActionEnded{Lane::kTransfer, make_error(ErrorCode::kCancelled, "cancelled")});
+      events.emplace_back(fileserver::ActionEnded{ActionSlot::kTransfer,
+                                                  make_error(ErrorCode::kCancelled, "cancelled")});
     }
   }
   for (const fileserver::Event& next : events) deliver_event(server, id, next);
@@ -170,7 +170,7 @@ void SimulatedCell::advance_transfer(Server& server, uint64_t id) {
     process->mirror_server = target.name;
   }
   process->transfer.reset();
-  deliver_event(server, id, fileserver::ActionEnded{Lane::kTransfer, std::move(result)});
+  deliver_event(server, id, fileserver::ActionEnded{ActionSlot::kTransfer, std::move(result)});
 }
 
 void SimulatedCell::report_fill(const Server& server, const pb::VolumeEntry& entry) {

@@ -1,7 +1,7 @@
 #include "fileserver/calls/callback_table.h"
 
 #include "fileserver/calls/hold_table.h"
-#include "fileserver/calls/lease_horizon.h"
+#include "fileserver/calls/max_lease_expiry.h"
 #include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
 #include "support/testing.h"
@@ -287,19 +287,19 @@ TEST(HoldTable, OnlyARenewalRestartsAHoldDuringRepeatedMoves) {
   EXPECT_TRUE(holds.is_lock_holder_alive(kObject, live, start + 29s, start + 10s));
 }
 
-TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
+TEST(MaxLeaseExpiry, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
   const TemporaryDirectory directory;
-  const auto open_horizon = [&](const char* name) {
-    return get_value(LeaseHorizon::open(directory.get_path() / name));
+  const auto open_expiry = [&](const char* name) {
+    return get_value(MaxLeaseExpiry::open(directory.get_path() / name));
   };
   const TimePoint now{1h};
-  EXPECT_EQ(open_horizon("missing").recover(true, kLease, now), now + kLease);
-  EXPECT_EQ(open_horizon("missing").recover(true, kLease, now + 1s), now + kLease);
+  EXPECT_EQ(open_expiry("missing").recover(true, kLease, now), now + kLease);
+  EXPECT_EQ(open_expiry("missing").recover(true, kLease, now + 1s), now + kLease);
 
-  EXPECT_LT(open_horizon("new").recover(false, kLease, now), now);
-  EXPECT_LT(open_horizon("new").recover(true, kLease, now), now);
-  open_horizon("new").extend(now + 2s);
-  const TimePoint recovery_end = open_horizon("new").recover(true, kLease, now);
+  EXPECT_LT(open_expiry("new").recover(false, kLease, now), now);
+  EXPECT_LT(open_expiry("new").recover(true, kLease, now), now);
+  open_expiry("new").extend(now + 2s);
+  const TimePoint recovery_end = open_expiry("new").recover(true, kLease, now);
   EXPECT_GE(recovery_end, now + 2s);
   EXPECT_LT(recovery_end, now + 3s);
 }

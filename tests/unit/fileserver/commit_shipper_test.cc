@@ -12,8 +12,8 @@ pb::MethodDeclaration declare_for_anyone() {
   return method;
 }
 
-// The test answers for a standby of release 0.5.0. The light lane runs on the test's thread, inside
-// wait_until.
+// The test answers for a standby of release 0.5.0. The light send queue runs on the test's thread,
+// inside wait_until.
 class CommitShipperTest : public rpc::RpcTest {
  protected:
   struct Batch {
@@ -35,16 +35,16 @@ class CommitShipperTest : public rpc::RpcTest {
   void SetUp() override { start_server(); }
 
   // With one commit, whose local sync has ended.
-  ShipmentPtr start_shipment(uint64_t volume, bool is_heavy, size_t byte_count = 100) {
-    ShipmentPtr shipment = shipper_.create_shipment(VolumeId{volume}, 1, endpoint_);
-    shipment->mirror->make_synchronous();
-    add_commit(*shipment, is_heavy, byte_count);
-    shipper_.start_shipment(shipment);
-    return shipment;
+  ReplicationStreamPtr start_stream(uint64_t volume, bool is_heavy, size_t byte_count = 100) {
+    ReplicationStreamPtr stream = shipper_.create_stream(VolumeId{volume}, 1, endpoint_);
+    stream->mirror->make_synchronous();
+    add_commit(*stream, is_heavy, byte_count);
+    shipper_.start_stream(stream);
+    return stream;
   }
 
-  void add_commit(Shipment& shipment, bool is_heavy, size_t byte_count = 100) {
-    shipment.mirror->add_commit(
+  void add_commit(ReplicationStream& stream, bool is_heavy, size_t byte_count = 100) {
+    stream.mirror->add_commit(
         std::string(byte_count, 'x'), [this](const auto&) { ++completed_count_; }, is_heavy)(1);
   }
 
@@ -78,14 +78,14 @@ class CommitShipperTest : public rpc::RpcTest {
 };
 
 TEST_F(CommitShipperTest, LightCommitPassesUnconfirmedHeavyOnes) {
-  std::vector<ShipmentPtr> shipments;
+  std::vector<ReplicationStreamPtr> streams;
   std::vector<Batch> heavy_batches;
   for (uint64_t volume = 1; volume <= 16; ++volume) {
-    shipments.push_back(start_shipment(volume, /*is_heavy=*/true));
+    streams.push_back(start_stream(volume, /*is_heavy=*/true));
     EXPECT_TRUE(heavy_batches.emplace_back(take_batch()).request.is_heavy());
   }
-  shipments.push_back(start_shipment(17, /*is_heavy=*/true));
-  shipments.push_back(start_shipment(18, /*is_heavy=*/false));
+  streams.push_back(start_stream(17, /*is_heavy=*/true));
+  streams.push_back(start_stream(18, /*is_heavy=*/false));
   Batch light = take_batch();
   EXPECT_FALSE(light.request.is_heavy());
   ASSERT_EQ(light.request.runs_size(), 1);
@@ -98,18 +98,18 @@ TEST_F(CommitShipperTest, LightCommitPassesUnconfirmedHeavyOnes) {
   EXPECT_EQ(completed_count_, 18);
 }
 
-TEST_F(CommitShipperTest, VolumeKeepsItsOrderAcrossLanes) {
-  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false);
+TEST_F(CommitShipperTest, VolumeKeepsItsOrderAcrossQueues) {
+  const ReplicationStreamPtr stream = start_stream(1, /*is_heavy=*/false);
   Batch first = take_batch();
-  add_commit(*shipment, /*is_heavy=*/true);
-  add_commit(*shipment, /*is_heavy=*/false);
+  add_commit(*stream, /*is_heavy=*/true);
+  add_commit(*stream, /*is_heavy=*/false);
   confirm_batch(std::move(first));
 
   Batch second = take_batch();
   EXPECT_TRUE(second.request.is_heavy());
   EXPECT_EQ(second.request.runs(0).first_sequence(), 2);
   EXPECT_EQ(second.request.runs(0).commits_size(), 2);
-  add_commit(*shipment, /*is_heavy=*/false);
+  add_commit(*stream, /*is_heavy=*/false);
   confirm_batch(std::move(second));
 
   Batch third = take_batch();
@@ -119,26 +119,26 @@ TEST_F(CommitShipperTest, VolumeKeepsItsOrderAcrossLanes) {
 }
 
 TEST_F(CommitShipperTest, SecondLightRunOverlapsTheFirstAndRepeatsIt) {
-  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false);
+  const ReplicationStreamPtr stream = start_stream(1, /*is_heavy=*/false);
   Batch first = take_batch();
-  add_commit(*shipment, /*is_heavy=*/false);
+  add_commit(*stream, /*is_heavy=*/false);
   Batch second = take_batch();
   EXPECT_EQ(second.request.runs(0).first_sequence(), 1);
   EXPECT_EQ(second.request.runs(0).commits_size(), 2);
 
   // The third waits for either reply, and the second's confirms both commits.
-  add_commit(*shipment, /*is_heavy=*/false);
+  add_commit(*stream, /*is_heavy=*/false);
   confirm_batch(std::move(second));
   Batch third = take_batch();
   EXPECT_EQ(third.request.runs(0).first_sequence(), 3);
   confirm_batch(std::move(first), /*repeated_count=*/1);
-  wait_until([&] { return shipment->run_count == 1; });
+  wait_until([&] { return stream->run_count == 1; });
   EXPECT_EQ(completed_count_, 2);
   confirm_batch(std::move(third));
 }
 
 TEST_F(CommitShipperTest, LargeBacklogOfLightUsersIsHeavy) {
-  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/false, kMiB);
+  const ReplicationStreamPtr stream = start_stream(1, /*is_heavy=*/false, kMiB);
   Batch batch = take_batch();
   EXPECT_TRUE(batch.request.is_heavy());
   confirm_batch(std::move(batch));
@@ -156,7 +156,7 @@ class CreditShipperTest : public CommitShipperTest {
 };
 
 TEST_F(CreditShipperTest, SmallHeavyBatchAsksForNoCredit) {
-  const ShipmentPtr shipment = start_shipment(1, /*is_heavy=*/true, 200 * kKiB);
+  const ReplicationStreamPtr stream = start_stream(1, /*is_heavy=*/true, 200 * kKiB);
   confirm_batch(take_batch());
   EXPECT_EQ(get_held_count(), 0);
 }
@@ -165,9 +165,9 @@ TEST_F(CreditShipperTest, UnansweredHeavyBatchIsRepeatedWithoutCredit) {
   // A loaded machine can refuse the credit, and the batch then goes without it at once.
   for (uint64_t volume = 1; get_held_count() == 0; ++volume) {
     ASSERT_LT(volume, 100);
-    const ShipmentPtr shipment = start_shipment(volume, /*is_heavy=*/true, 300 * kKiB);
+    const ReplicationStreamPtr stream = start_stream(volume, /*is_heavy=*/true, 300 * kKiB);
     confirm_batch(take_batch());
-    EXPECT_FALSE(shipment->mirror->has_failed());
+    EXPECT_FALSE(stream->mirror->has_failed());
   }
 }
 

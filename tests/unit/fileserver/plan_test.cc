@@ -5,7 +5,7 @@
 namespace cellfs::fileserver {
 namespace {
 
-CopyFacts make_copy(bool is_replica, uint64_t last_release) {
+LocalCopyStatus make_copy(bool is_replica, uint64_t last_release) {
   auto metadata = std::make_shared<pb::VolumeMetadata>();
   metadata->mutable_volume()->set_is_replica(is_replica);
   metadata->mutable_volume()->set_incarnation(1);
@@ -28,22 +28,23 @@ pb::VolumeEntry make_entry(uint64_t incarnation, uint64_t release) {
 }
 
 TEST(PlanTest, CopyCatchesUpToALowerReleaseOfANewIncarnation) {
-  const VolumeFacts facts{.replica = make_copy(true, 3)};
+  const LocalVolumeStatus local_status{.replica = make_copy(true, 3)};
   const pb::VolumeEntry lagging = make_entry(1, 1);
   const pb::VolumeEntry restored = make_entry(2, 1);
-  EXPECT_EQ(plan_replica_step("b", &lagging, facts), Step::kNone);
-  EXPECT_EQ(plan_replica_step("b", &restored, facts), Step::kCatchUp);
+  EXPECT_EQ(plan_replica_step("b", &lagging, local_status), Step::kNone);
+  EXPECT_EQ(plan_replica_step("b", &restored, local_status), Step::kCatchUp);
 }
 
 TEST(PlanTest, VolumeThatWasNeverHandedOffIsNotDeleted) {
-  EXPECT_EQ(plan_volume_step("a", nullptr, {.read_write = make_copy(false, 0)}), Step::kDisown);
+  EXPECT_EQ(plan_volume_step("a", nullptr, {.read_write = make_copy(false, 0)}),
+            Step::kMarkUnassigned);
 }
 
 TEST(PlanTest, VolumeThatAnImportLacksIsNeverDeleted) {
-  VolumeFacts facts{.read_write = make_copy(false, 0), .is_unlisted = true};
-  EXPECT_EQ(plan_volume_step("a", nullptr, facts), Step::kOfferCopy);
-  facts.read_write->state.set_is_rolled_back(true);
-  EXPECT_EQ(plan_volume_step("a", nullptr, facts), Step::kDisown);
+  LocalVolumeStatus local_status{.read_write = make_copy(false, 0), .is_unlisted = true};
+  EXPECT_EQ(plan_volume_step("a", nullptr, local_status), Step::kOfferCopy);
+  local_status.read_write->state.set_is_rolled_back(true);
+  EXPECT_EQ(plan_volume_step("a", nullptr, local_status), Step::kMarkUnassigned);
 }
 
 TEST(PlanTest, CopyOfAnEarlierIncarnationGoesOffline) {
@@ -55,7 +56,7 @@ TEST(PlanTest, CopyOfAnEarlierIncarnationGoesOffline) {
 TEST(PlanTest, SourceRetainsReleasesOfReadersAndLaggingCopies) {
   pb::VolumeEntry entry = make_entry(1, 3 + kRetainedReleaseCount);
   entry.mutable_replicas(0)->set_release(1);
-  CopyFacts copy = make_copy(false, entry.release());
+  LocalCopyStatus copy = make_copy(false, entry.release());
   copy.releases_in_use = {3};
   EXPECT_EQ(plan_label_changes(entry, copy), (LabelChanges{{"release/2", SnapshotId{}}}));
 }

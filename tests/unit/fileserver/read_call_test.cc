@@ -99,7 +99,7 @@ class PreemptedReadTest : public rpc::RpcTest {
   VolumeTable table_;
   ServiceState state_{{.may_inherit_leases = false, .lease_duration = 1h},
                       table_,
-                      get_value(LeaseHorizon::open(directory_.get_path() / "lease_horizon")),
+                      get_value(MaxLeaseExpiry::open(directory_.get_path() / "lease_horizon")),
                       std::make_shared<LeaseRecordFile>()};
 };
 

@@ -25,7 +25,7 @@ class VolumeControllerTest : public testing::Test {
     return kinds;
   }
 
-  Kinds end_action(Lane lane, PeerReply reply = {}) { return step(ActionEnded{lane, reply}); }
+  Kinds end_action(ActionSlot slot, PeerReply reply = {}) { return step(ActionEnded{slot, reply}); }
   pb::StandbyChange get_proposed_change() { return decision_.actions.back().proposal.change(); }
 
   void become_primary() {
@@ -34,14 +34,14 @@ class VolumeControllerTest : public testing::Test {
     ASSERT_EQ(step(), (Kinds{kRequestFillPermit, kFill}));
     observation_.mirror = MirrorStatus::kCatchingUp;
     observation_.has_lease = true;
-    ASSERT_EQ(end_action(Lane::kTransfer), (Kinds{kPair, kReleaseFillPermit}));
+    ASSERT_EQ(end_action(ActionSlot::kTransfer), (Kinds{kPair, kReleaseFillPermit}));
     observation_.read_write->paired_term = 4;
-    ASSERT_EQ(end_action(Lane::kRole), Kinds{kRegisterPairing});
+    ASSERT_EQ(end_action(ActionSlot::kRole), Kinds{kRegisterPairing});
     ASSERT_EQ(step(PairingRegistered{4}), Kinds{kStartShipping});
     observation_.mirror = MirrorStatus::kInSync;
     ASSERT_EQ(step(), Kinds{kPropose});
     entry_.mutable_standby()->set_is_in_sync(true);
-    ASSERT_EQ(end_action(Lane::kRole), Kinds{});
+    ASSERT_EQ(end_action(ActionSlot::kRole), Kinds{});
     observation_.now += 1s;
   }
 
@@ -60,8 +60,8 @@ TEST_F(VolumeControllerTest, NextStandbyIsFilledBeforeTheSwitch) {
   // The planner changes its choice, and the obsolete fill succeeds.
   entry_.set_next_standby_server("d");
   EXPECT_EQ(step(), Kinds{kCancelTransfer});
-  EXPECT_EQ(end_action(Lane::kTransfer), Kinds{kFillNext});
-  EXPECT_EQ(end_action(Lane::kTransfer), (Kinds{kPropose, kReleaseFillPermit}));
+  EXPECT_EQ(end_action(ActionSlot::kTransfer), Kinds{kFillNext});
+  EXPECT_EQ(end_action(ActionSlot::kTransfer), (Kinds{kPropose, kReleaseFillPermit}));
   EXPECT_EQ(decision_.actions[0].proposal.change(), pb::STANDBY_CHANGE_SWITCH);
   EXPECT_EQ(decision_.actions[0].proposal.next_standby_server(), "d");
 }
@@ -78,15 +78,15 @@ class PlannedCatchUpTest : public VolumeControllerTest {
     ASSERT_EQ(step(), (Kinds{kHoldAcknowledgements, kUnpair}));
     observation_.read_write->paired_term = 0;
     observation_.mirror = MirrorStatus::kNone;
-    ASSERT_EQ(end_action(Lane::kRole), (Kinds{kRequestFillPermit, kFill}));
+    ASSERT_EQ(end_action(ActionSlot::kRole), (Kinds{kRequestFillPermit, kFill}));
   }
 };
 
 TEST_F(PlannedCatchUpTest, AcknowledgementsWaitUntilTheStandbyHasEveryCommit) {
   observation_.mirror = MirrorStatus::kCatchingUp;
-  EXPECT_EQ(end_action(Lane::kTransfer), (Kinds{kPair, kReleaseFillPermit}));
+  EXPECT_EQ(end_action(ActionSlot::kTransfer), (Kinds{kPair, kReleaseFillPermit}));
   observation_.read_write->paired_term = 5;
-  EXPECT_EQ(end_action(Lane::kRole), Kinds{kRegisterPairing});
+  EXPECT_EQ(end_action(ActionSlot::kRole), Kinds{kRegisterPairing});
   EXPECT_EQ(step(PairingRegistered{5}), Kinds{kStartShipping});
   observation_.mirror = MirrorStatus::kInSync;
   EXPECT_EQ(step(), (Kinds{kPropose, kReleaseAcknowledgements}));
@@ -97,7 +97,7 @@ TEST_F(PlannedCatchUpTest, SlowStandbyDelaysAcknowledgementsOnlyOnce) {
   observation_.now = decision_.wake_time;
   EXPECT_EQ(step(), Kinds{kReleaseAcknowledgements});
   observation_.mirror = MirrorStatus::kFailed;
-  EXPECT_EQ(end_action(Lane::kTransfer), (Kinds{kUnpair, kReleaseFillPermit}));
+  EXPECT_EQ(end_action(ActionSlot::kTransfer), (Kinds{kUnpair, kReleaseFillPermit}));
 }
 
 TEST_F(PlannedCatchUpTest, NothingWaitsForAStandbyThatStops) {
@@ -122,10 +122,10 @@ TEST_F(VolumeControllerTest, StandbyOnAStoppingServerIsEvictedAndNotFilled) {
   EXPECT_EQ(get_proposed_change(), pb::STANDBY_CHANGE_EVICT);
   entry_.set_standby_term(5);
   entry_.mutable_standby()->set_is_in_sync(false);
-  EXPECT_EQ(end_action(Lane::kRole), Kinds{kUnpair});
+  EXPECT_EQ(end_action(ActionSlot::kRole), Kinds{kUnpair});
   observation_.read_write->paired_term = 0;
   observation_.mirror = MirrorStatus::kNone;
-  EXPECT_EQ(end_action(Lane::kRole), Kinds{});
+  EXPECT_EQ(end_action(ActionSlot::kRole), Kinds{});
   observation_.is_peer_stopping = false;
   EXPECT_EQ(step(), (Kinds{kRequestFillPermit, kFill}));
 }
@@ -135,8 +135,8 @@ TEST_F(VolumeControllerTest, PromotedDiskThatWasRolledBackToAnEarlierPrimaryGoes
   observation_.read_write = {.paired_term = 1};
   EXPECT_EQ(step(), Kinds{kMarkRolledBack});
   observation_.read_write = {.paired_term = 3};
-  EXPECT_EQ(end_action(Lane::kRole), Kinds{kComparePositions});
-  EXPECT_EQ(end_action(Lane::kRole, {.sync_state = SyncState::kCurrent}), Kinds{kUnpair});
+  EXPECT_EQ(end_action(ActionSlot::kRole), Kinds{kComparePositions});
+  EXPECT_EQ(end_action(ActionSlot::kRole, {.sync_state = SyncState::kCurrent}), Kinds{kUnpair});
 }
 
 TEST_F(VolumeControllerTest, StandbyOnAFullDiskWaitsUntilThePrimaryIsLost) {
@@ -169,10 +169,10 @@ TEST_F(VolumeControllerTest, DeletionWaitsForEntriesThatAreNewerThanTheLastTrans
 TEST_F(VolumeControllerTest, RepeatedStepWaitsForItsDelayOrAnotherEntry) {
   observation_.replica_step = Step::kCatchUp;
   EXPECT_EQ(step(), Kinds{kRunStep});
-  EXPECT_EQ(end_action(Lane::kReplica), Kinds{});
+  EXPECT_EQ(end_action(ActionSlot::kReplica), Kinds{});
   observation_.now = decision_.wake_time;
   EXPECT_EQ(step(), Kinds{kRunStep});
-  EXPECT_EQ(end_action(Lane::kReplica), Kinds{});
+  EXPECT_EQ(end_action(ActionSlot::kReplica), Kinds{});
   entry_.set_generation(1);
   EXPECT_EQ(step(), Kinds{kRunStep});
 }

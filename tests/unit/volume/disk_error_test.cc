@@ -73,7 +73,7 @@ TEST_F(DiskErrorTest, CleanerKeepsABlobThatFailsVerification) {
 TEST_F(DiskErrorTest, VolumeOutlastsTheLossOfItsCatalogRecord) {
   const InodeId file = create_file("file", "data");
   store::Batch batch;
-  batch.erase(make_catalog_key(CatalogTable::kMetadata, volume_->get_state().get_id()));
+  batch.erase(make_catalog_key(CatalogKeyspace::kMetadata, volume_->get_state().get_id()));
   ASSERT_OK(get_store().commit_and_wait(std::move(batch)));
   reopen_partition();
   ASSERT_NE(volume_, nullptr);

@@ -220,7 +220,7 @@ class ModelTest : public VolumeFixture, public ::testing::WithParamInterface<int
       const VolumeState& state = volume->get_state();
       metadata = volume->get_info().metadata;
       ASSERT_OK(store::for_each_key(state.get_store().get_index(),
-                                    make_volume_range(state.get_id(), VolumeTable::kNodes),
+                                    make_volume_range(state.get_id(), VolumeKeyspace::kNodes),
                                     count_owners));
     }
     uint64_t live_bytes = 0;

@@ -11,7 +11,7 @@
 
 namespace cellfs::volume {
 
-struct SurveyedInode {
+struct ScannedInode {
   pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;  // Unspecified: node 0 is missing.
   uint32_t link_count = 0;
   InodeId parent{};
@@ -20,15 +20,15 @@ struct SurveyedInode {
 };
 
 // A deque, because a vector needs three times its size while it grows.
-using SurveyedInodes =
-    boost::container::flat_map<InodeId, SurveyedInode, std::less<>,
-                               boost::container::deque<std::pair<InodeId, SurveyedInode>>>;
+using ScannedInodes =
+    boost::container::flat_map<InodeId, ScannedInode, std::less<>,
+                               boost::container::deque<std::pair<InodeId, ScannedInode>>>;
 
-struct Survey {
+struct VolumeScan {
   void visit_entries(InodeId directory, const std::function<void(const Entry&)>& visit) const;
 
   SnapshotPin snapshot;
-  SurveyedInodes inodes;
+  ScannedInodes inodes;
   std::multimap<InodeId, std::string>
       directory_leaves;                       // Their entries stay encoded to save memory.
   std::optional<VolumeUsage> recorded_usage;  // Unknown while a stream is staged.
@@ -42,16 +42,16 @@ struct Survey {
 };
 
 // Blocks. Without a `snapshot`, it takes a temporary one.
-Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot = {});
+Result<VolumeScan> scan_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot = {});
 
 // Blocks. Extends a scrub to the data that only older, labelled snapshots hold. Data whose loss was
 // accepted does not count.
-Result<> scrub_older_snapshots(const Volume& volume, Survey& survey);
+Result<> scrub_older_snapshots(const Volume& volume, VolumeScan& scan);
 
 // Names inodes by one of their paths, or by number if they have none.
 class PathIndex {
  public:
-  explicit PathIndex(const Survey& survey);
+  explicit PathIndex(const VolumeScan& scan);
   std::string get_path(InodeId inode) const;
 
  private:

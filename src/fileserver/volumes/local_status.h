@@ -9,7 +9,7 @@
 
 namespace cellfs::fileserver {
 
-struct CopyFacts {
+struct LocalCopyStatus {
   pb::CopyState state;
   std::shared_ptr<const pb::VolumeMetadata> metadata;
   uint64_t version = 0;
@@ -23,12 +23,12 @@ struct CopyFacts {
   uint64_t get_incarnation() const { return metadata->volume().incarnation(); }
 };
 
-struct VolumeFacts {
-  std::optional<CopyFacts> read_write;
-  std::optional<CopyFacts> incoming;
-  std::optional<CopyFacts> replica;
-  std::optional<CopyFacts> staged_replica;
-  std::optional<CopyFacts> standby;
+struct LocalVolumeStatus {
+  std::optional<LocalCopyStatus> read_write;
+  std::optional<LocalCopyStatus> incoming;
+  std::optional<LocalCopyStatus> replica;
+  std::optional<LocalCopyStatus> staged_replica;
+  std::optional<LocalCopyStatus> standby;
   bool is_claimed = false;
   bool is_restore_abandoned = false;
   bool has_uncertain_commit = false;  // Only a restart shows whether the job's work is stored.
@@ -48,11 +48,11 @@ bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::strin
 // The snapshot of the entry's release, if that precedes a restore and `source` has kept it, or 0.
 SnapshotId find_former_release(const pb::VolumeEntry* entry, const pb::VolumeMetadata& source);
 
-bool has_all_acknowledged_changes(const CopyFacts& copy);
+bool has_all_acknowledged_changes(const LocalCopyStatus& copy);
 // Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
-Result<> check_online(const CopyFacts& copy);
+Result<> check_online(const LocalCopyStatus& copy);
 // The same, but a removed volume that is still retained passes.
-Result<> check_movable(const CopyFacts& copy);
+Result<> check_movable(const LocalCopyStatus& copy);
 
 std::unexpected<Error> make_moved_error(std::string_view volume_name, const pb::Redirect& redirect);
 

@@ -1,4 +1,4 @@
-#include "fileserver/standby/shipping_lane.h"
+#include "fileserver/standby/send_queue.h"
 
 #include <utility>
 
@@ -46,21 +46,21 @@ Result<> get_run_result(const Result<pb::ShipCommits::Reply>& reply, int index) 
 
 }  // namespace
 
-void ShippingLane::add_shipment(ShipmentPtr shipment) {
+void SendQueue::add_stream(ReplicationStreamPtr stream) {
   {
     const std::scoped_lock lock(mutex_);
-    added_shipments_.push_back(std::move(shipment));
+    added_streams_.push_back(std::move(stream));
     if (std::exchange(is_collection_scheduled_, true)) return;
   }
-  loop_.post([this] { collect_shipments(); });
+  loop_.post([this] { collect_streams(); });
 }
 
-void ShippingLane::open_connection() {
+void SendQueue::open_connection() {
   if (is_connected_ || is_connecting_.exchange(true)) return;
   loop_.post([this] { spawn_task(send_empty_batch()); });
 }
 
-rpc::Channel& ShippingLane::get_channel() {
+rpc::Channel& SendQueue::get_channel() {
   if (channel_) return *channel_;
   channel_.emplace(loop_, options_.credentials, options_.server, SessionId{});
   channel_->set_connect_handler([this] { is_connected_ = true; });
@@ -71,74 +71,73 @@ rpc::Channel& ShippingLane::get_channel() {
   return *channel_;
 }
 
-Task<> ShippingLane::send_empty_batch() {
+Task<> SendQueue::send_empty_batch() {
   const pb::ShipCommits::Request request;
   std::ignore = co_await get_channel().call<pb::ShipCommits>(request, Clock::now() + kShipTimeout);
   is_connecting_ = false;
 }
 
-void ShippingLane::collect_shipments() {
+void SendQueue::collect_streams() {
   std::unique_lock lock(mutex_);
-  std::vector<ShipmentPtr> shipments = std::exchange(added_shipments_, {});
-  const Duration interval = get_batch_interval(options_.is_heavy, std::ssize(shipments));
+  std::vector<ReplicationStreamPtr> streams = std::exchange(added_streams_, {});
+  const Duration interval = get_batch_interval(options_.is_heavy, std::ssize(streams));
   is_collection_scheduled_ = interval > 0s;
   lock.unlock();
   collection_timer_.cancel();
-  if (shipments.empty()) return;
+  if (streams.empty()) return;
   const TimePoint now = Clock::now();
-  for (ShipmentPtr& shipment : shipments) {
-    if (!shipment->is_active) continue;
-    if (shipment->mirror->has_failed()) {
-      options_.on_change(shipment->volume);
-    } else if (!options_.is_heavy && shipment->mirror->is_backlog_heavy()) {
-      options_.on_backlog(std::move(shipment));
-    } else if (try_add_run(*shipment)) {
-      queue_.push_back(
-          runs_.insert(runs_.end(), {std::move(shipment), now + kConfirmationTimeout}));
+  for (ReplicationStreamPtr& stream : streams) {
+    if (!stream->is_active) continue;
+    if (stream->mirror->has_failed()) {
+      options_.on_change(stream->volume);
+    } else if (!options_.is_heavy && stream->mirror->is_backlog_heavy()) {
+      options_.on_backlog(std::move(stream));
+    } else if (try_add_run(*stream)) {
+      queue_.push_back(runs_.insert(runs_.end(), {std::move(stream), now + kConfirmationTimeout}));
     }
   }
-  if (interval > 0s) collection_timer_.start_at(now + interval, [this] { collect_shipments(); });
+  if (interval > 0s) collection_timer_.start_at(now + interval, [this] { collect_streams(); });
   start_batches();
   if (deadline_timer_.get_expiry_time() == TimePoint::max()) check_deadlines();
 }
 
 // A second light run repeats the commits of the first, and spares its own a round trip of waiting.
-bool ShippingLane::try_add_run(Shipment& shipment) const {
-  const uint64_t last_sequence = shipment.mirror->get_last_sequence();
-  const bool may_overlap = !options_.is_heavy && last_sequence > shipment.sent_sequence;
-  for (int count = shipment.run_count; count < (may_overlap ? 2 : 1);) {
-    if (!shipment.run_count.compare_exchange_weak(count, count + 1)) continue;
-    shipment.sent_sequence = last_sequence;
+bool SendQueue::try_add_run(ReplicationStream& stream) const {
+  const uint64_t last_sequence = stream.mirror->get_last_sequence();
+  const bool may_overlap = !options_.is_heavy && last_sequence > stream.sent_sequence;
+  for (int count = stream.run_count; count < (may_overlap ? 2 : 1);) {
+    if (!stream.run_count.compare_exchange_weak(count, count + 1)) continue;
+    stream.sent_sequence = last_sequence;
     return true;
   }
   return false;
 }
 
-void ShippingLane::start_batches() {
+void SendQueue::start_batches() {
   const size_t max_batch_count = options_.is_heavy ? kMaxHeavyBatchCount : kMaxLightBatchCount;
   while (!queue_.empty() && batch_count_ < max_batch_count) {
     ++batch_count_;
     spawn_task(ship_batch(), [this] {
       --batch_count_;
       start_batches();
-      if (batch_count_ == 0) collect_shipments();  // A lone writer does not wait for the timer.
+      if (batch_count_ == 0) collect_streams();  // A lone writer does not wait for the timer.
     });
   }
 }
 
-Task<> ShippingLane::ship_batch() {
+Task<> SendQueue::ship_batch() {
   pb::ShipCommitsWithCredit::Request message;
   pb::ShipCommits::Request& request = *message.mutable_batch();
   request.set_is_heavy(options_.is_heavy);
   std::vector<RunIterator> batch;
   size_t byte_count = 0;
   for (; !queue_.empty() && byte_count < kMaxBatchBytes; queue_.pop_front()) {
-    Shipment& shipment = *batch.emplace_back(queue_.front())->shipment;
-    auto [first_sequence, commits] = shipment.mirror->copy_backlog(kMaxBatchBytes - byte_count);
-    shipment.sent_sequence = first_sequence + commits.size() - 1;
+    ReplicationStream& stream = *batch.emplace_back(queue_.front())->stream;
+    auto [first_sequence, commits] = stream.mirror->copy_backlog(kMaxBatchBytes - byte_count);
+    stream.sent_sequence = first_sequence + commits.size() - 1;
     pb::ShipCommits::Run& run = *request.add_runs();
-    run.set_volume_id(std::to_underlying(shipment.volume));
-    run.set_attachment_id(shipment.attachment_id);
+    run.set_volume_id(std::to_underlying(stream.volume));
+    run.set_attachment_id(stream.attachment_id);
     run.set_first_sequence(first_sequence);
     for (std::string& commit : commits) {
       byte_count += commit.size();
@@ -149,7 +148,7 @@ Task<> ShippingLane::ship_batch() {
   std::vector<RunIterator> repeated;
   for (int index = 0; index < request.runs_size(); ++index) {
     const Result<> result = get_run_result(reply, index);
-    if (!result && is_transient(result.error()) && batch[index]->shipment->is_active) {
+    if (!result && is_transient(result.error()) && batch[index]->stream->is_active) {
       repeated.push_back(batch[index]);
     } else {
       finish_run(batch[index], request.runs(index), result);
@@ -160,7 +159,7 @@ Task<> ShippingLane::ship_batch() {
   queue_.insert(queue_.end(), repeated.begin(), repeated.end());
 }
 
-Task<Result<pb::ShipCommits::Reply>> ShippingLane::send_batch(
+Task<Result<pb::ShipCommits::Reply>> SendQueue::send_batch(
     const pb::ShipCommitsWithCredit::Request& request, bool needs_credit) {
   if (needs_credit) {
     const Completion<Result<pb::ShipCommits::Reply>> completion;
@@ -184,31 +183,31 @@ Task<Result<pb::ShipCommits::Reply>> ShippingLane::send_batch(
                                                          Clock::now() + kShipTimeout);
 }
 
-void ShippingLane::finish_run(RunIterator run, const pb::ShipCommits::Run& message,
-                              const Result<>& result) {
-  const ShipmentPtr shipment = std::move(run->shipment);
+void SendQueue::finish_run(RunIterator run, const pb::ShipCommits::Run& message,
+                           const Result<>& result) {
+  const ReplicationStreamPtr stream = std::move(run->stream);
   runs_.erase(run);
-  --shipment->run_count;  // First, so that no notification of the mirror is ignored.
-  if (!shipment->is_active) return;
-  volume::CommitMirror& mirror = *shipment->mirror;
+  --stream->run_count;  // First, so that no notification of the mirror is ignored.
+  if (!stream->is_active) return;
+  volume::CommitMirror& mirror = *stream->mirror;
   if (!result) {
-    log_warning("{} refused a commit of volume {}: {}", shipment->standby.name, message.volume_id(),
+    log_warning("{} refused a commit of volume {}: {}", stream->standby.name, message.volume_id(),
                 result.error().message);
     return mirror.mark_failed();
   }
   const auto progress =
       mirror.confirm_commits(message.first_sequence() + message.commits_size() - 1);
-  if (shipment->is_overdue.exchange(false) || progress.has_caught_up)
-    options_.on_change(shipment->volume);
-  if (progress.has_backlog) options_.on_backlog(shipment);
+  if (stream->is_overdue.exchange(false) || progress.has_caught_up)
+    options_.on_change(stream->volume);
+  if (progress.has_backlog) options_.on_backlog(stream);
 }
 
-void ShippingLane::check_deadlines() {
+void SendQueue::check_deadlines() {
   const TimePoint now = Clock::now();
   std::vector<VolumeId> volumes;
-  for (const auto& [shipment, deadline] : runs_) {
+  for (const auto& [stream, deadline] : runs_) {
     if (now < deadline) break;
-    if (!shipment->is_overdue.exchange(true)) volumes.push_back(shipment->volume);
+    if (!stream->is_overdue.exchange(true)) volumes.push_back(stream->volume);
   }
   for (const VolumeId volume : volumes) options_.on_change(volume);
   if (!volumes.empty()) {

@@ -5,22 +5,22 @@
 namespace cellfs::location {
 namespace {
 
-class ReturnedPrincipalsTest : public DatabaseTest {
+class RecoveredPrincipalsTest : public DatabaseTest {
  protected:
-  ReturnedPrincipalsTest() {
+  RecoveredPrincipalsTest() {
     command_.set_rule_version(kRuleVersion);
     get_value(write<pb::CreatePrincipals>("principals {name: 'ada'}"));
     get_value(write<pb::SkipLostNumbers>(""));
   }
 
   void return_principal(const std::string& fields) {
-    ASSERT_OK(write<pb::ReturnPrincipals>("principals {" + fields + "}", make_server("a1")));
+    ASSERT_OK(write<pb::RecoverPrincipals>("principals {" + fields + "}", make_server("a1")));
   }
 
   const pb::Principal& get_user() const { return *database_.directory.find_by_name("ada"); }
 };
 
-TEST_F(ReturnedPrincipalsTest, LatestLostStateWinsInAnyOrder) {
+TEST_F(RecoveredPrincipalsTest, LatestLostStateWinsInAnyOrder) {
   return_principal("id: 1000 name: 'ada' generation: 100 groups: -7");
   return_principal("id: 1000 name: 'ada' generation: 102 groups: -9");
   return_principal("id: 1000 name: 'ada' generation: 101 groups: -8");
@@ -28,7 +28,7 @@ TEST_F(ReturnedPrincipalsTest, LatestLostStateWinsInAnyOrder) {
   EXPECT_EQ(get_user().groups(0), -9);
 }
 
-TEST_F(ReturnedPrincipalsTest, RecordThatChangedAfterTheVouchGetsOnlyTheRevocations) {
+TEST_F(RecoveredPrincipalsTest, RecordThatChangedAfterTheVouchGetsOnlyTheRevocations) {
   ASSERT_OK(write<pb::UpdatePrincipal>("name: 'ada' is_disabled: false"));
   const std::string lost =
       "id: 1000 name: 'ada' generation: 100 groups: -7 token_epoch: 2 is_disabled: true "
@@ -43,13 +43,13 @@ TEST_F(ReturnedPrincipalsTest, RecordThatChangedAfterTheVouchGetsOnlyTheRevocati
   EXPECT_FALSE(get_user().is_disabled());
 }
 
-TEST_F(ReturnedPrincipalsTest, LostUserWhoseNameIsTakenGetsAnother) {
+TEST_F(RecoveredPrincipalsTest, LostUserWhoseNameIsTakenGetsAnother) {
   return_principal("id: 1001 name: 'ada' generation: 100");
   EXPECT_EQ(get_user().id(), 1000);
   EXPECT_EQ(database_.directory.find_by_id(1001)->name(), "recovered.1001");
 }
 
-TEST_F(ReturnedPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKey) {
+TEST_F(RecoveredPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKey) {
   const auto register_member = [&](int key_id) {
     ASSERT_OK(write<pb::RegisterServer>(
         fmt::format("server {{name: 'member' kind: SERVER_KIND_LOCATION token_key_id: {}}}",
@@ -57,7 +57,7 @@ TEST_F(ReturnedPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKe
         make_server("member")));
   };
   register_member(7);
-  ASSERT_OK(write<pb::ReturnPrincipals>("token_keys {retired_key_ids: 7}", make_server("a1")));
+  ASSERT_OK(write<pb::RecoverPrincipals>("token_keys {retired_key_ids: 7}", make_server("a1")));
   register_member(7);
   EXPECT_TRUE(database_.token_keys.retired_key_ids().empty());
   register_member(8);
@@ -65,7 +65,7 @@ TEST_F(ReturnedPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKe
   EXPECT_EQ(database_.token_keys.retired_key_ids(0), 7U);
 }
 
-TEST_F(ReturnedPrincipalsTest, VouchSkipsIdsAsAnOutdatedMemberDoes) {
+TEST_F(RecoveredPrincipalsTest, VouchSkipsIdsAsAnOutdatedMemberDoes) {
   database_.counters.set_last_volume_id(1);
   const auto skip_ids_with_member = [&](uint32_t rule_version) {
     get_value(
@@ -82,7 +82,7 @@ TEST_F(ReturnedPrincipalsTest, VouchSkipsIdsAsAnOutdatedMemberDoes) {
   EXPECT_GT(skip_ids_with_member(kRuleVersion), 1'000'000U);
 }
 
-TEST_F(ReturnedPrincipalsTest, ReturnedEpochsRevokeNoTokenOfAVoter) {
+TEST_F(RecoveredPrincipalsTest, ReturnedEpochsRevokeNoTokenOfAVoter) {
   *database_.applied.mutable_configuration() = parse_text<pb::RaftConfiguration>(
       "members {name: 'l0' is_voter: true} members {name: 'l1' is_voter: true} "
       "members {name: 'l2' is_voter: true}");
@@ -112,13 +112,13 @@ TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
       "token_keys {generation: 1}");
   const auth::RecordAuthenticator authenticator({std::string("secret")});
   authenticator.add_macs(reply);
-  pb::ReturnPrincipals::Request request;
+  pb::RecoverPrincipals::Request request;
   *request.mutable_principals() = reply.principals();
   *request.mutable_token_keys() = reply.token_keys();
   request.mutable_principals(0)->add_groups(std::to_underlying(auth::kAdministratorsGroup));
   request.mutable_token_keys()->add_retired_key_ids(1);
 
-  pb::ReturnPrincipals::Request checked = request;
+  pb::RecoverPrincipals::Request checked = request;
   authenticator.remove_invalid_records(reply.freshness(), checked);
   EXPECT_EQ(checked.ShortDebugString(),
             "principals { id: 1000 } principals { id: 1001 } token_keys { generation: 1 }");
@@ -149,7 +149,7 @@ TEST(RecordAuthenticatorTest, AcceptsRecordsOfAnotherSerializationAndOfRelease04
   authenticator.add_macs(reply);
   reply.mutable_principals(1)->clear_authenticated_bytes();
 
-  pb::ReturnPrincipals::Request request;
+  pb::RecoverPrincipals::Request request;
   for (const pb::Principal& principal : reply.principals())
     ASSERT_TRUE(request.add_principals()->ParseFromString(principal.SerializeAsString()));
   authenticator.remove_invalid_records(reply.freshness(), request);

@@ -17,49 +17,49 @@
 namespace cellfs::fileserver {
 
 // The commits of one attachment. Its plain fields are constant once it has a mirror.
-struct Shipment {
+struct ReplicationStream {
   VolumeId volume{};
   uint64_t attachment_id = 0;
   Endpoint standby;
   std::shared_ptr<volume::CommitMirror> mirror;
-  std::atomic<bool> is_active = false;   // Clearing it ends the shipment.
+  std::atomic<bool> is_active = false;   // Clearing it ends the stream.
   std::atomic<bool> is_overdue = false;  // The standby has not confirmed a commit in time.
-  // In the lanes' queues and batches. Each starts at the oldest unconfirmed commit, and the standby
-  // skips those that it has, so runs may arrive in any order.
+  // In the send queues and their batches. Each starts at the oldest unconfirmed commit, and the
+  // standby skips those that it has, so runs may arrive in any order.
   std::atomic<int> run_count = 0;
   std::atomic<uint64_t> sent_sequence = 0;  // The last commit of the latest run.
 };
 
-using ShipmentPtr = std::shared_ptr<Shipment>;
+using ReplicationStreamPtr = std::shared_ptr<ReplicationStream>;
 
 // Has a connection of its own. Its public functions are thread-safe, and the rest run on the loop.
-class ShippingLane {
+class SendQueue {
  public:
   struct Options {
     rpc::Credentials credentials;
     Endpoint server;
     bool is_heavy = false;
-    std::function<void(VolumeId)> on_change;      // See CommitShipper.
-    std::function<void(ShipmentPtr)> on_backlog;  // The shipment needs a lane again.
+    std::function<void(VolumeId)> on_change;               // See CommitShipper.
+    std::function<void(ReplicationStreamPtr)> on_backlog;  // The stream needs a send queue again.
   };
 
-  ShippingLane(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
+  SendQueue(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
 
-  // For a shipment whose mirror has a backlog or has failed.
-  void add_shipment(ShipmentPtr shipment);
+  // For a stream whose mirror has a backlog or has failed.
+  void add_stream(ReplicationStreamPtr stream);
   // A busy server can delay a handshake for longer than a commit may wait.
   void open_connection();
   bool is_connected() const { return is_connected_; }
 
  private:
   struct Run {
-    ShipmentPtr shipment;
+    ReplicationStreamPtr stream;
     TimePoint deadline;
   };
   using RunIterator = std::list<Run>::iterator;
 
-  void collect_shipments();
-  bool try_add_run(Shipment& shipment) const;
+  void collect_streams();
+  bool try_add_run(ReplicationStream& stream) const;
   void start_batches();
   rpc::Channel& get_channel();
   Task<> send_empty_batch();
@@ -81,7 +81,7 @@ class ShippingLane {
   Timer deadline_timer_{loop_};
 
   std::mutex mutex_;  // Guards the next two.
-  std::vector<ShipmentPtr> added_shipments_;
+  std::vector<ReplicationStreamPtr> added_streams_;
   bool is_collection_scheduled_ = false;
 
   std::optional<rpc::Channel> channel_;  // Last, because its destructor resumes the batches.

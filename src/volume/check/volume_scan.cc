@@ -1,4 +1,4 @@
-#include "volume/check/survey.h"
+#include "volume/check/volume_scan.h"
 
 #include <ranges>
 
@@ -11,9 +11,9 @@ namespace cellfs::volume {
 namespace {
 
 // Takes the nodes of one inode in key order, and checks that they agree.
-class InodeSurveyor {
+class InodeScanner {
  public:
-  void add_node(NodeKey key, const pb::Node& node, Survey& survey) {
+  void add_node(NodeKey key, const pb::Node& node, VolumeScan& scan) {
     if (key.node == 0) {
       const pb::Attributes& attributes = node.attributes();
       inode_ = {attributes.type(), attributes.link_count(), InodeId{attributes.parent()},
@@ -25,7 +25,7 @@ class InodeSurveyor {
       present_nodes_.push_back(key.node);
     }
     if (inode_.type == pb::FILE_TYPE_DIRECTORY && node.tree_height() == 0) {
-      if (!node.entries().empty()) survey.directory_leaves.emplace(key.inode, node.entries());
+      if (!node.entries().empty()) scan.directory_leaves.emplace(key.inode, node.entries());
     } else {
       for (const Entry& entry : get_node_entries(node)) add_reference(node, entry);
     }
@@ -38,13 +38,13 @@ class InodeSurveyor {
     }
   }
 
-  void finish(InodeId id, Survey& survey) {
+  void finish(InodeId id, VolumeScan& scan) {
     std::ranges::sort(referenced_nodes_);
     inode_.is_malformed |= inode_.type == pb::FILE_TYPE_UNSPECIFIED ||
                            referenced_nodes_ != present_nodes_ ||
                            allocated_bytes_ != recorded_bytes_;
-    survey.used_bytes += allocated_bytes_ + metadata_bytes_;
-    survey.inodes.emplace_hint(survey.inodes.end(), id, inode_);
+    scan.used_bytes += allocated_bytes_ + metadata_bytes_;
+    scan.inodes.emplace_hint(scan.inodes.end(), id, inode_);
   }
 
  private:
@@ -57,7 +57,7 @@ class InodeSurveyor {
     }
   }
 
-  SurveyedInode inode_;
+  ScannedInode inode_;
   uint64_t size_ = 0;
   uint64_t recorded_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;
@@ -67,7 +67,7 @@ class InodeSurveyor {
 };
 
 Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents& extents,
-                       Survey& survey) {
+                       VolumeScan& scan) {
   std::string data;
   const auto is_intact = [&](const Extents& parts) -> Result<bool> {
     const Result<> result = nodes.read_extents(page, parts, store::CachePolicy::kBypass, data);
@@ -75,7 +75,7 @@ Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents
     return result.has_value();
   };
   if (extents.empty()) return {};
-  survey.scrubbed_bytes += get_total_length(extents);
+  scan.scrubbed_bytes += get_total_length(extents);
   if (extents.size() > 1) {
     TRY_ASSIGN(const bool is_page_intact, is_intact(extents));
     if (is_page_intact) return {};
@@ -83,7 +83,7 @@ Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents
   for (const Extent& extent : extents) {
     TRY_ASSIGN(const bool is_extent_intact, is_intact({extent}));
     if (is_extent_intact) continue;
-    pb::DamagedRange& range = survey.damaged_ranges.emplace_back();
+    pb::DamagedRange& range = scan.damaged_ranges.emplace_back();
     range.set_inode(std::to_underlying(page.inode));
     range.set_offset(page.get_page() * kPageBytes + extent.offset);
     range.set_length(extent.length);
@@ -96,7 +96,7 @@ Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents
 
 // Reads the data of `older` that `newer` does not share.
 Result<> scrub_difference(const Volume& volume, const SnapshotPin& newer, const SnapshotPin& older,
-                          Survey& survey) {
+                          VolumeScan& scan) {
   TRY_ASSIGN(NodeDifferences nodes,
              NodeDifferences::open(volume, SnapshotId{newer->id()}, SnapshotId{older->id()}));
   nodes.enable_prefetching(store::CachePolicy::kBypass);
@@ -108,62 +108,61 @@ Result<> scrub_difference(const Volume& volume, const SnapshotPin& newer, const 
     for (const Extent& extent : get_extents(node->target.get())) {
       if (!extent.is_lost() && !contains_blob(shared_blobs, extent.blob)) extents.push_back(extent);
     }
-    TRY(scrub_extents(nodes, node->key, extents, survey));
+    TRY(scrub_extents(nodes, node->key, extents, scan));
     store::yield_to_users();
   }
 }
 
 }  // namespace
 
-Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot) {
-  Survey survey;
-  survey.snapshot = std::move(snapshot);
+Result<VolumeScan> scan_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot) {
+  VolumeScan scan;
+  scan.snapshot = std::move(snapshot);
   const auto take_snapshot = [&](Transaction& transaction) -> Result<> {
-    TRY_ASSIGN(survey.snapshot, transaction.create_snapshot());
-    if (!transaction.get_metadata().has_staging()) survey.recorded_usage = transaction.get_usage();
+    TRY_ASSIGN(scan.snapshot, transaction.create_snapshot());
+    if (!transaction.get_metadata().has_staging()) scan.recorded_usage = transaction.get_usage();
     return {};
   };
-  if (!survey.snapshot) TRY(volume.mutate_and_wait(take_snapshot));
+  if (!scan.snapshot) TRY(volume.mutate_and_wait(take_snapshot));
   TRY_ASSIGN(NodeDifferences nodes,
-             NodeDifferences::open(volume, {}, SnapshotId{survey.snapshot->id()}));
+             NodeDifferences::open(volume, {}, SnapshotId{scan.snapshot->id()}));
   if (scrubs_data) nodes.enable_prefetching(store::CachePolicy::kBypass);
   TRY_ASSIGN(std::optional<NodeDifference> node, nodes.read_next());
   while (node) {
     const InodeId inode = node->key.inode;
-    InodeSurveyor surveyor;
+    InodeScanner scanner;
     while (node && node->key.inode == inode) {
-      survey.max_version = std::max(survey.max_version, node->target->attributes().version());
-      surveyor.add_node(node->key, *node->target, survey);
-      if (scrubs_data)
-        TRY(scrub_extents(nodes, node->key, get_extents(node->target.get()), survey));
+      scan.max_version = std::max(scan.max_version, node->target->attributes().version());
+      scanner.add_node(node->key, *node->target, scan);
+      if (scrubs_data) TRY(scrub_extents(nodes, node->key, get_extents(node->target.get()), scan));
       store::yield_to_users();
       TRY_ASSIGN(node, nodes.read_next());
     }
-    surveyor.finish(inode, survey);
+    scanner.finish(inode, scan);
   }
-  survey.has_lost_metadata = volume.get_info().metadata->has_lost_metadata();
-  if (!survey.damaged_ranges.empty()) {
-    const PathIndex paths(survey);
-    for (pb::DamagedRange& range : survey.damaged_ranges)
+  scan.has_lost_metadata = volume.get_info().metadata->has_lost_metadata();
+  if (!scan.damaged_ranges.empty()) {
+    const PathIndex paths(scan);
+    for (pb::DamagedRange& range : scan.damaged_ranges)
       range.set_path(paths.get_path(InodeId{range.inode()}));
   }
-  return survey;
+  return scan;
 }
 
-Result<> scrub_older_snapshots(const Volume& volume, Survey& survey) {
+Result<> scrub_older_snapshots(const Volume& volume, VolumeScan& scan) {
   const auto metadata = volume.get_info().metadata;
-  SnapshotPin newer = survey.snapshot;
+  SnapshotPin newer = scan.snapshot;
   for (const pb::Snapshot& snapshot : metadata->snapshots() | std::views::reverse) {
     if (snapshot.id() >= newer->id() || snapshot.labels().empty()) continue;
     const Result<SnapshotPin> older = volume.pin_snapshot(SnapshotId{snapshot.id()});
     if (!older && older.error().code == ErrorCode::kStale) continue;
     TRY(older);
-    const size_t known_count = survey.damaged_ranges.size();
-    TRY(scrub_difference(volume, std::exchange(newer, *older), *older, survey));
-    if (survey.damaged_ranges.size() == known_count) continue;
-    TRY_ASSIGN(const Survey structure, survey_volume(volume, /*scrubs_data=*/false, *older));
+    const size_t known_count = scan.damaged_ranges.size();
+    TRY(scrub_difference(volume, std::exchange(newer, *older), *older, scan));
+    if (scan.damaged_ranges.size() == known_count) continue;
+    TRY_ASSIGN(const VolumeScan structure, scan_volume(volume, /*scrubs_data=*/false, *older));
     const PathIndex paths(structure);
-    for (pb::DamagedRange& range : survey.damaged_ranges | std::views::drop(known_count)) {
+    for (pb::DamagedRange& range : scan.damaged_ranges | std::views::drop(known_count)) {
       range.set_path(paths.get_path(InodeId{range.inode()}));
       range.set_snapshot_id(snapshot.id());
       range.set_snapshot_label(snapshot.labels(0));
@@ -172,8 +171,8 @@ Result<> scrub_older_snapshots(const Volume& volume, Survey& survey) {
   return {};
 }
 
-void Survey::visit_entries(InodeId directory,
-                           const std::function<void(const Entry&)>& visit) const {
+void VolumeScan::visit_entries(InodeId directory,
+                               const std::function<void(const Entry&)>& visit) const {
   pb::Node node;
   for (auto [leaf, end] = directory_leaves.equal_range(directory); leaf != end; ++leaf) {
     node.set_entries(leaf->second);
@@ -181,12 +180,12 @@ void Survey::visit_entries(InodeId directory,
   }
 }
 
-PathIndex::PathIndex(const Survey& survey) {
+PathIndex::PathIndex(const VolumeScan& scan) {
   std::vector<InodeId> directories{kRootInode};
   while (!directories.empty()) {
     const InodeId directory = directories.back();
     directories.pop_back();
-    survey.visit_entries(directory, [&](const Entry& entry) {
+    scan.visit_entries(directory, [&](const Entry& entry) {
       if (links_.try_emplace(entry.inode, directory, entry.name).second)
         directories.push_back(entry.inode);
     });

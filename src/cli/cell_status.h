@@ -12,23 +12,23 @@
 namespace cellfs::cli {
 
 // Leaves `cellfs status` time to start and print within 2 s.
-inline constexpr Duration kSurveyTimeout = 1500ms;
+inline constexpr Duration kStatusTimeout = 1500ms;
 
-struct SurveyedNode {
+struct NodeStatus {
   std::string state;  // A process state, "not_ready" or "unreachable".
   bool has_server_answered = false;
   pb::ServerStatus status;  // With the supervisor's metrics and problems.
   pb::SupervisorStatus supervisor;
 };
 
-struct CellSurvey {
+struct CellStatus {
   // True if the location database has a majority and a root volume, and every node serves.
   bool is_ready() const;
   // kTimeout, with the cause, unless it is ready and every volume has the copies that it should
   // have, where it should have them. Only then can a further server restart without an outage.
   Result<> check_protection() const;
 
-  std::map<std::string, SurveyedNode> nodes;
+  std::map<std::string, NodeStatus> nodes;
   std::vector<std::string> location_members;
   CellZones zones;
   Result<> majority;
@@ -43,8 +43,8 @@ uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
 
 // Asks every node at once: those in [[servers]] and those that the location database knows. Returns
 // at `deadline` at the latest, and fails only if the caller's token is refused.
-Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline);
-// Repeats that until the cell is ready and protected, or until `deadline`. Returns the last survey.
-Task<Result<CellSurvey>> wait_for_protection(Context& context, TimePoint deadline);
+Task<Result<CellStatus>> collect_cell_status(Context& context, TimePoint deadline);
+// Repeats that until the cell is ready and protected, or until `deadline`. Returns the last status.
+Task<Result<CellStatus>> wait_for_protection(Context& context, TimePoint deadline);
 
 }  // namespace cellfs::cli

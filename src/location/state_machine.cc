@@ -1,4 +1,4 @@
-#include "location/replica.h"
+#include "location/state_machine.h"
 
 #include "base/log.h"
 #include "location/database/operations.h"
@@ -18,9 +18,10 @@ constexpr size_t kMinLogBytesPerSnapshot = 4 * kMiB;
 
 }  // namespace
 
-Replica::Replica(Consensus& consensus, DataDirectory& directory, rpc::Credentials credentials,
-                 auth::DirectoryAuthenticator& authenticator, Database database,
-                 size_t snapshot_bytes)
+StateMachine::StateMachine(Consensus& consensus, DataDirectory& directory,
+                           rpc::Credentials credentials,
+                           auth::DirectoryAuthenticator& authenticator, Database database,
+                           size_t snapshot_bytes)
     : consensus_(consensus),
       directory_(directory),
       credentials_(std::move(credentials)),
@@ -30,24 +31,24 @@ Replica::Replica(Consensus& consensus, DataDirectory& directory, rpc::Credential
   publish_changes();
 }
 
-void Replica::start() {
+void StateMachine::start() {
   get_loop().post([this] { tick(); });
   consensus_.start(*this);
 }
 
-void Replica::tick() {
+void StateMachine::tick() {
   const bool is_isolated = consensus_.get_leader_contact_age() > kMaxLeaderContactAge;
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) conditions_.notify();
   conditions_.expire_waiters();
   tick_timer_.start_at(Clock::now() + kTickInterval, [this] { tick(); });
 }
 
-Result<> Replica::check_is_serving() const {
+Result<> StateMachine::check_is_serving() const {
   if (applied_index_ >= consensus_.get_serving_index()) return {};
   return make_error(ErrorCode::kUnavailable, "the member is catching up");
 }
 
-void Replica::fill_freshness(pb::Freshness& freshness) const {
+void StateMachine::fill_freshness(pb::Freshness& freshness) const {
   freshness.set_cell_incarnation(database_.counters.cell_incarnation());
   freshness.set_database_id(database_.counters.database_id());
   freshness.set_is_importing(database_.counters.cell_incarnation() > 1 &&
@@ -60,13 +61,13 @@ void Replica::fill_freshness(pb::Freshness& freshness) const {
   freshness.set_member_set_checksum(member_set_checksum_);
 }
 
-void Replica::collect_status(pb::ServerStatus& status) const {
+void StateMachine::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_location_applied_index", applied_index_);
   add_metric(status, "cellfs_location_volumes", volume_count_);
   add_metric(status, "cellfs_location_jobs", job_count_);
 }
 
-void Replica::handle_committed(uint64_t first_index, std::vector<pb::LogEntry> entries) {
+void StateMachine::handle_committed(uint64_t first_index, std::vector<pb::LogEntry> entries) {
   get_loop().post([this, index = first_index, entries = std::move(entries)]() mutable {
     for (const pb::LogEntry& entry : entries) {
       if (index++ <= database_.applied.position().index()) continue;  // A snapshot included it.
@@ -83,7 +84,7 @@ void Replica::handle_committed(uint64_t first_index, std::vector<pb::LogEntry> e
   });
 }
 
-void Replica::publish_changes() {
+void StateMachine::publish_changes() {
   while (has_event(database_, authenticator_position_)) {
     pb::FollowPrincipals::Reply page = *answer({database_, {}}, authenticator_position_);
     fill_freshness(*page.mutable_freshness());
@@ -109,7 +110,7 @@ void Replica::publish_changes() {
 }
 
 // The server's log outlives the database's audit records. A replay at start is not logged again.
-void Replica::log_audit_records() {
+void StateMachine::log_audit_records() {
   const uint64_t sequence =
       std::exchange(logged_audit_sequence_, database_.audit_log.get_last_sequence());
   if (applied_index_ <= consensus_.get_serving_index()) return;
@@ -124,7 +125,8 @@ void Replica::log_audit_records() {
   }
 }
 
-Task<Result<uint64_t>> Replica::submit(pb::ForwardCommand::Request request, TimePoint deadline) {
+Task<Result<uint64_t>> StateMachine::submit(pb::ForwardCommand::Request request,
+                                            TimePoint deadline) {
   const Completion<Result<uint64_t>> completion;
   consensus_.submit(
       std::move(request), /*may_forward=*/true, deadline,
@@ -134,7 +136,7 @@ Task<Result<uint64_t>> Replica::submit(pb::ForwardCommand::Request request, Time
   co_return co_await completion;
 }
 
-Task<Result<>> Replica::synchronize(TimePoint deadline) {
+Task<Result<>> StateMachine::synchronize(TimePoint deadline) {
   const Completion<Result<uint64_t>> confirmation = unconfirmed_reads_.emplace_back();
   if (!std::exchange(is_confirming_, true)) spawn_task(confirm_reads());
   CO_TRY_ASSIGN(const uint64_t index, co_await confirmation);
@@ -142,7 +144,7 @@ Task<Result<>> Replica::synchronize(TimePoint deadline) {
   co_return make_error(ErrorCode::kUnavailable, "the member has not reached index {}", index);
 }
 
-Task<> Replica::confirm_reads() {
+Task<> StateMachine::confirm_reads() {
   while (!unconfirmed_reads_.empty()) {
     const auto reads = std::exchange(unconfirmed_reads_, {});
     const Result<uint64_t> index = co_await submit({}, TimePoint::max());
@@ -151,7 +153,7 @@ Task<> Replica::confirm_reads() {
   is_confirming_ = false;
 }
 
-Task<Result<std::string>> Replica::execute(pb::Command command, TimePoint deadline) {
+Task<Result<std::string>> StateMachine::execute(pb::Command command, TimePoint deadline) {
   const int32_t user = command.user();
   const pb::RequestId request_id = command.request_id();
   if (!database_.requests.find(user, request_id) &&
@@ -168,7 +170,7 @@ Task<Result<std::string>> Replica::execute(pb::Command command, TimePoint deadli
   co_return record->reply();
 }
 
-Task<> Replica::take_snapshot() {
+Task<> StateMachine::take_snapshot() {
   const pb::LogBase base = database_.applied;
   const TimePoint start_time = Clock::now();
   log_bytes_ = 0;
@@ -187,7 +189,7 @@ Task<> Replica::take_snapshot() {
   is_snapshot_in_progress_ = false;
 }
 
-void Replica::handle_snapshot_offer(Endpoint source) {
+void StateMachine::handle_snapshot_offer(Endpoint source) {
   get_loop().post([this, source = std::move(source)] {
     if (std::exchange(is_snapshot_in_progress_, true)) return;
     spawn_task(install_snapshot(source), [this, name = source.name](const Result<>& result) {
@@ -197,11 +199,11 @@ void Replica::handle_snapshot_offer(Endpoint source) {
   });
 }
 
-void Replica::handle_divergence(Endpoint sync_site) {
+void StateMachine::handle_divergence(Endpoint sync_site) {
   get_loop().post([this, sync_site = std::move(sync_site)] { divergence_.set_value(sync_site); });
 }
 
-Task<Result<>> Replica::install_snapshot(Endpoint source) {
+Task<Result<>> StateMachine::install_snapshot(Endpoint source) {
   rpc::Channel channel(get_loop(), credentials_, source, SessionId{0});
   std::string data;
   pb::ReadSnapshot::Request request;

@@ -16,7 +16,7 @@ namespace cellfs::location {
 std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry);
 
 // Not thread-safe. A returned pointer is valid until the entry is erased, and shows later changes.
-class VolumeTable {
+class VolumeEntryTable {
  public:
   // What one file server follows.
   struct ServerFeed {
@@ -29,9 +29,9 @@ class VolumeTable {
   };
 
   // The indexes point into the entries, so it cannot be copied.
-  VolumeTable() = default;
-  VolumeTable(VolumeTable&&) = default;
-  VolumeTable& operator=(VolumeTable&&) = default;
+  VolumeEntryTable() = default;
+  VolumeEntryTable(VolumeEntryTable&&) = default;
+  VolumeEntryTable& operator=(VolumeEntryTable&&) = default;
 
   // Inserts or replaces the entry with the same ID. Its generation must be new.
   const pb::VolumeEntry& put(pb::VolumeEntry entry);

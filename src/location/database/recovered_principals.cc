@@ -44,7 +44,7 @@ void restore_principal(const Transaction& transaction, const pb::Principal& retu
   if (is_name_taken()) return;
   if (PrincipalId{merged->id()} == auth::kServerUser) keep_voter_tokens(transaction, *merged);
   // Another server can return a later lost state.
-  merged->set_lost_generation(client::get_original_generation(*merged));
+  merged->set_pre_recovery_generation(client::get_original_generation(*merged));
   merged->set_generation(database.allocate_generation());
   directory.put(*std::move(merged));
 }
@@ -89,8 +89,8 @@ void retire_pending_keys(Database& database) {
   store_token_keys(database, std::move(keys));
 }
 
-Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
-                                    const pb::ReturnPrincipals::Request& request) {
+Reply<pb::RecoverPrincipals> execute(const Transaction& transaction,
+                                     const pb::RecoverPrincipals::Request& request) {
   TRY(check_batch_size(request.principals_size()));
   Database& database = transaction.database;
   const auto precedes_vouch = [&](const auto& record) {

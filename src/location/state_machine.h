@@ -11,10 +11,11 @@
 namespace cellfs::location {
 
 // Once started, it runs until the process ends.
-class Replica : public ConsensusObserver {
+class StateMachine : public ConsensusObserver {
  public:
-  Replica(Consensus& consensus, DataDirectory& directory, rpc::Credentials credentials,
-          auth::DirectoryAuthenticator& authenticator, Database database, size_t snapshot_bytes);
+  StateMachine(Consensus& consensus, DataDirectory& directory, rpc::Credentials credentials,
+               auth::DirectoryAuthenticator& authenticator, Database database,
+               size_t snapshot_bytes);
   void start();
 
   // These are thread-safe.

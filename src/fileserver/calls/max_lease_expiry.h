@@ -11,9 +11,9 @@
 namespace cellfs::fileserver {
 
 // Thread-safe. The file is mapped, so that an update is one store that survives the process.
-class LeaseHorizon {
+class MaxLeaseExpiry {
  public:
-  static Result<LeaseHorizon> open(const Path& path);
+  static Result<MaxLeaseExpiry> open(const Path& path);
 
   // Returns when the leases of earlier processes have certainly expired. Call it once, before
   // extend.
@@ -26,10 +26,10 @@ class LeaseHorizon {
   void retract();
 
  private:
-  explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon)
-      : horizon_(std::move(horizon)) {}
+  explicit MaxLeaseExpiry(std::shared_ptr<std::atomic<TimePoint>> expiry)
+      : expiry_(std::move(expiry)) {}
 
-  std::shared_ptr<std::atomic<TimePoint>> horizon_;  // Zero in a new file.
+  std::shared_ptr<std::atomic<TimePoint>> expiry_;  // Zero in a new file.
   TimePoint recovery_end_;
   std::unique_ptr<std::atomic<TimePoint>> inherited_end_ =
       std::make_unique<std::atomic<TimePoint>>();

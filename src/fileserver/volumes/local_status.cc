@@ -1,4 +1,4 @@
-#include "fileserver/volumes/volume_facts.h"
+#include "fileserver/volumes/local_status.h"
 
 #include "base/repeated_field.h"
 #include "fileserver/volumes/labels.h"
@@ -6,7 +6,7 @@
 namespace cellfs::fileserver {
 namespace {
 
-std::unexpected<Error> make_absence_error(const CopyFacts& copy) {
+std::unexpected<Error> make_absence_error(const LocalCopyStatus& copy) {
   return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on this server",
                     copy.metadata->volume().name());
 }
@@ -40,18 +40,18 @@ SnapshotId find_former_release(const pb::VolumeEntry* entry, const pb::VolumeMet
   return snapshot == SnapshotId{entry->release_snapshot_id()} ? snapshot : SnapshotId{};
 }
 
-bool has_all_acknowledged_changes(const CopyFacts& copy) {
+bool has_all_acknowledged_changes(const LocalCopyStatus& copy) {
   return copy.partition_health && copy.state.phase() == pb::COPY_PHASE_ACTIVE &&
          !copy.state.is_rolled_back();
 }
 
-Result<> check_online(const CopyFacts& copy) {
+Result<> check_online(const LocalCopyStatus& copy) {
   if (copy.state.is_removed() && copy.state.phase() != pb::COPY_PHASE_HANDED_OFF)
     return make_absence_error(copy);
   return check_movable(copy);
 }
 
-Result<> check_movable(const CopyFacts& copy) {
+Result<> check_movable(const LocalCopyStatus& copy) {
   const std::string& name = copy.metadata->volume().name();
   const pb::CopyState& state = copy.state;
   if (state.phase() == pb::COPY_PHASE_HANDED_OFF) {

@@ -1,4 +1,4 @@
-#include "cli/cell_survey.h"
+#include "cli/cell_status.h"
 
 #include <fmt/format.h>
 
@@ -23,10 +23,10 @@ std::string get_cause(const Error& error) {
   return error.message.substr(position == std::string::npos ? 0 : position + kPrefixEnd.size());
 }
 
-SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
-                             const SupervisorReply& supervisor) {
-  SurveyedNode node{.state = server ? "running" : "unreachable",
-                    .has_server_answered = server.has_value()};
+NodeStatus combine_replies(const std::string& name, const ServerReply& server,
+                           const SupervisorReply& supervisor) {
+  NodeStatus node{.state = server ? "running" : "unreachable",
+                  .has_server_answered = server.has_value()};
   if (server) node.status = server->status();
   node.status.set_name(name);
   if (!supervisor) {
@@ -50,11 +50,11 @@ SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
   return node;
 }
 
-class Surveyor {
+class StatusCollector {
  public:
-  Surveyor(Context& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
+  StatusCollector(Context& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
 
-  Task<Result<CellSurvey>> run() {
+  Task<Result<CellStatus>> run() {
     std::vector<Task<>> tasks;
     for (const ServerAddresses& server : context_.config.servers) add_node_task(tasks, server);
     tasks.push_back(query_registered_nodes());
@@ -64,20 +64,20 @@ class Surveyor {
     co_await wait_for_all(std::move(tasks));
     if (token_error_ && !is_token_accepted_) co_return std::unexpected(*token_error_);
     // [[servers]] still lists a removed server. Its node may remain as a backup host.
-    std::erase_if(survey_.nodes, [&](const auto& item) {
+    std::erase_if(cell_status_.nodes, [&](const auto& item) {
       return removed_servers_.contains(item.first) && !item.second.supervisor.has_nightly();
     });
-    if (survey_.location_members.empty()) {
+    if (cell_status_.location_members.empty()) {
       for (const Endpoint& member : context_.location.get_members()) {
-        survey_.location_members.push_back(member.name);
+        cell_status_.location_members.push_back(member.name);
       }
     }
-    co_return std::move(survey_);
+    co_return std::move(cell_status_);
   }
 
  private:
   void add_node_task(std::vector<Task<>>& tasks, const ServerAddresses& node) {
-    if (survey_.nodes.try_emplace(node.name).second) tasks.push_back(query_node(node));
+    if (cell_status_.nodes.try_emplace(node.name).second) tasks.push_back(query_node(node));
   }
 
   template <typename Method>
@@ -97,7 +97,7 @@ class Surveyor {
     const auto supervisor =
         start_task(call_node<pb::GetSupervisorStatus>({node.name, node.supervisor_address}));
     const auto server = co_await call_node<pb::GetServerStatus>({node.name, node.control_address});
-    survey_.nodes[node.name] = combine_replies(node.name, server, co_await supervisor);
+    cell_status_.nodes[node.name] = combine_replies(node.name, server, co_await supervisor);
   }
 
   Task<> query_registered_nodes() {
@@ -110,10 +110,10 @@ class Surveyor {
       removed_servers_.erase(server.name());  // A member that was added again, and has not run.
       if (maintenance::is_retired(server)) continue;
       if (server.kind() == pb::SERVER_KIND_LOCATION) {
-        survey_.location_members.push_back(server.name());
-        survey_.zones.member_zones.push_back(server.zone());
+        cell_status_.location_members.push_back(server.name());
+        cell_status_.zones.member_zones.push_back(server.zone());
       } else {
-        survey_.zones.file_server_zones.insert(server.zone());
+        cell_status_.zones.file_server_zones.insert(server.zone());
       }
       add_node_task(tasks, {server.name(), server.address(), server.control_address(),
                             server.supervisor_address()});
@@ -123,30 +123,31 @@ class Surveyor {
 
   Task<> query_majority() {
     const auto reply = co_await context_.location.read<pb::ConfirmMajority>({}, deadline_);
-    if (!reply) survey_.majority = std::unexpected(reply.error());
+    if (!reply) cell_status_.majority = std::unexpected(reply.error());
     if (reply) co_await query_root_volume();
   }
 
   Task<> query_root_volume() {
     const auto root = co_await context_.location.lookup_volume(
         kRootVolumeName, client::Consistency::kLinearizable, deadline_);
-    survey_.lacks_root_volume = root ? root->volume().job().kind() == pb::JOB_KIND_CREATE
-                                     : root.error().code == ErrorCode::kNoSuchVolume;
+    cell_status_.lacks_root_volume = root ? root->volume().job().kind() == pb::JOB_KIND_CREATE
+                                          : root.error().code == ErrorCode::kNoSuchVolume;
   }
 
   Task<> query_jobs() {
     if (auto page = co_await context_.location.read<pb::ListJobs>({}, deadline_)) {
-      survey_.jobs = *std::move(page);
+      cell_status_.jobs = *std::move(page);
     }
   }
 
   Task<> query_protection() {
-    survey_.protection = co_await context_.location.read<pb::GetProtectionStatus>({}, deadline_);
+    cell_status_.protection =
+        co_await context_.location.read<pb::GetProtectionStatus>({}, deadline_);
   }
 
   Context& context_;
   TimePoint deadline_;
-  CellSurvey survey_;
+  CellStatus cell_status_;
   std::set<std::string> removed_servers_;
   std::optional<Error> token_error_;
   bool is_token_accepted_ = false;
@@ -154,12 +155,12 @@ class Surveyor {
 
 }  // namespace
 
-bool CellSurvey::is_ready() const {
+bool CellStatus::is_ready() const {
   return majority && !lacks_root_volume && !nodes.empty() &&
          std::ranges::all_of(nodes, [](const auto& item) { return item.second.status.is_ready(); });
 }
 
-Result<> CellSurvey::check_protection() const {
+Result<> CellStatus::check_protection() const {
   if (!is_ready()) return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
   const bool are_in_sync = std::ranges::all_of(nodes, [](const auto& item) {
     const pb::ServerStatus& status = item.second.status;
@@ -194,14 +195,15 @@ uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
   return 0;
 }
 
-Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline) {
-  co_return co_await Surveyor(context, deadline).run();
+Task<Result<CellStatus>> collect_cell_status(Context& context, TimePoint deadline) {
+  co_return co_await StatusCollector(context, deadline).run();
 }
 
-Task<Result<CellSurvey>> wait_for_protection(Context& context, TimePoint deadline) {
+Task<Result<CellStatus>> wait_for_protection(Context& context, TimePoint deadline) {
   while (true) {
-    CO_TRY_ASSIGN(CellSurvey survey, co_await survey_cell(context, Clock::now() + kSurveyTimeout));
-    if (survey.check_protection() || Clock::now() >= deadline) co_return survey;
+    CO_TRY_ASSIGN(CellStatus cell_status,
+                  co_await collect_cell_status(context, Clock::now() + kStatusTimeout));
+    if (cell_status.check_protection() || Clock::now() >= deadline) co_return cell_status;
     co_await context.loop.sleep_for(kWaitInterval);
   }
 }
