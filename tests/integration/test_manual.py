@@ -10,12 +10,13 @@ import zipfile
 import pytest
 
 from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, run_cellfs, wait_until
+from support.manual import CODE_BLOCK, read_code_blocks
 from support.mount import is_mounted, run_program
+from support.volumes import lose_database, replace_disk
 
 JOURNAL_INDEX = REPOSITORY_ROOT / "journal/README.md"
 PAGES = [REPOSITORY_ROOT / "README.md", REPOSITORY_ROOT / "CHANGELOG.md", JOURNAL_INDEX,
          *sorted(REPOSITORY_ROOT.glob("docs/**/*.md"))]
-CODE_BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.MULTILINE | re.DOTALL)
 # The magic strings of stored formats look like commands.
 PAGES_WITH_COMMANDS = [page for page in PAGES if page.parent.name != "formats"]
 
@@ -24,22 +25,19 @@ def get_page_id(page):
     return str(page.relative_to(REPOSITORY_ROOT))
 
 
-def read_script_blocks(page):
-    return [text for kind, text in CODE_BLOCK.findall(page.read_text()) if kind == "sh"]
-
-
 @pytest.fixture
 def run_page(tmp_path, start_mount):
-    """run_page(name, ...) runs a page's `sh` blocks, or only the one at `block_index`.
+    """run_page(name, ...) runs a page's `sh` blocks, or those of `section` or `block_index`.
 
     `tmp_path` is the home directory and replaces /srv. `user` selects a token of create_users.
     """
-    def run(name, config_path="", setup="", replacements=(), block_index=None, user=None):
+    def run(name, config_path="", setup="", replacements=(), block_index=None, user=None,
+            section=None):
         environment = {"HOME": tmp_path, "PATH": f"{BIN_DIRECTORY}:{os.defpath}",
                        "CELLFS_CONFIG": config_path}
         if user:
             environment["CELLFS_TOKEN_FILE"] = tmp_path / f"{user}.token"
-        blocks = read_script_blocks(REPOSITORY_ROOT / name)
+        blocks = read_code_blocks(REPOSITORY_ROOT / name, "sh", section=section)
         script = "".join(blocks) if block_index is None else blocks[block_index]
         # `set -e` ignores a failure to the left of &&.
         for old, new in [(" && ", "; "), *replacements]:
@@ -167,8 +165,7 @@ def test_import_and_leaver(run_page, start_cell, create_users, tmp_path):
     cell = start_cell(location_servers=1)
     create_users(cell, "ada")
     name = "docs/operator/users.md"
-    blocks = dict(CODE_BLOCK.findall((REPOSITORY_ROOT / name).read_text()))
-    (tmp_path / "students.csv").write_text(blocks["csv"])
+    (tmp_path / "students.csv").write_text(read_code_blocks(REPOSITORY_ROOT / name, "csv")[-1])
     run_page(name, cell.config_path, block_index=0)
     run_page(name, cell.config_path, block_index=1)
     bob_token = tmp_path / "bob.token"
@@ -182,14 +179,18 @@ def test_import_and_leaver(run_page, start_cell, create_users, tmp_path):
     assert cell.read_file("user.bob:/notes") == b"text"
 
 
-def test_restoring_files(run_page, start_cell, create_users):
+def test_restoring_files_and_volumes(run_page, start_cell, create_users, tmp_path):
     cell = start_cell(location_servers=1)
     [token] = create_users(cell, "ada")
     cell.write_file("user.ada:/thesis/chapter", b"draft", token_file=token)
-    run_page("docs/operator/backup.md", cell.config_path, block_index=0)
-    cell.run("file", "rm", "--recursive", "user.ada:/thesis")
-    run_page("docs/operator/backup.md", cell.config_path, block_index=1)
-    assert cell.read_file("user.ada:/thesis/chapter", token_file=token) == b"draft"
+    run_section = functools.partial(run_page, "docs/operator/backup.md", cell.config_path)
+    run_section(section="The nightly run")
+    for section in "Restore files", "Restore a volume":
+        cell.run("file", "rm", "--recursive", "user.ada:/thesis")
+        run_section(section=section)
+        assert cell.read_file("user.ada:/thesis/chapter", token_file=token) == b"draft"
+    assert cell.read_file("ada.restored:/thesis/chapter") == b"draft"
+    assert (tmp_path / "thesis/chapter").read_bytes() == b"draft"
 
 
 def test_lost_disk_and_dead_server(run_page, start_cell, tmp_path):
@@ -204,13 +205,39 @@ def test_lost_disk_and_dead_server(run_page, start_cell, tmp_path):
     cell.run("server", "stop", "file-1")
     shutil.rmtree(data_directory)
     data_directory.mkdir()
-    cell.run("server", "start", "file-1")
-    run_block(block_index=0, replacements=[("/srv/cellfs/a", str(data_directory))])
+    run_block(section="A lost disk", replacements=[("/srv/cellfs/a", str(data_directory))])
 
     store_id = cell.run("partition", "list", "file-2").stdout.splitlines()[1].split()[1].decode()
     cell.kill_node("file-2")
-    run_block(block_index=1, replacements=[("5f0c2a9d41b7e683", store_id)])
+    run_block(section="A dead server", replacements=[("5f0c2a9d41b7e683", store_id)])
     assert [cell.read_file(path) for path in paths] == [b"saved", b"saved"]
+
+
+def test_lost_location_servers(run_page, start_cell):
+    cell = start_cell(file_servers=1, location_servers=5)
+    name = cell.create_volume()
+    for node in "location-2", "location-3", "location-4":
+        replace_disk(cell, node)
+    cell.get_data_directory("location-2").mkdir()
+    cell.start_node("location-2")
+    wait_until(lambda: "its disk is empty or old" in str(cell.run_json("status")["problems"]))
+
+    run_page("docs/operator/recovery.md", cell.config_path, section="Lost location servers")
+    wait_until(lambda: cell.run_json("status")["quorum"]["has_majority"])
+    cell.run("volume", "rename", name, "renamed")
+
+
+def test_lost_location_database(run_page, start_cell, tmp_path):
+    cell = start_cell(file_servers=1, location_servers=1)
+    path = f"{cell.create_volume()}:/file"
+    cell.run("backup", "run", "--repository", tmp_path / "backup")
+    cell.write_file(path, b"after the backup")
+    lose_database(cell)
+    wait_until(lambda: cell.run_json("partition", "list"))
+
+    for section in "A lost location database", "A lost cell":
+        run_page("docs/operator/recovery.md", cell.config_path, section=section)
+    assert cell.read_file(path) == b"after the backup"
 
 
 # The shell commands that create what each page's examples assume.
@@ -222,6 +249,7 @@ EXAMPLE_SETUPS = {
     "operator/audit.md": "",
     "operator/operations.md": "mkdir -p /srv/cellfs/b",
     "operator/overload.md": "",
+    "operator/protection.md": "cellfs volume create scratch",
     "operator/standby.md": "",
     "operator/upgrade.md": "",  # tests/compatibility opens the cell that 0.1.0 stored.
     "operator/volumes.md": "",
@@ -259,9 +287,9 @@ def test_completion():
 @pytest.mark.parametrize("page", PAGES_WITH_COMMANDS, ids=get_page_id)
 def test_commands_and_options_exist(page):
     inline_code = re.findall(r"`([^`]+)`", CODE_BLOCK.sub("", page.read_text()))
-    script = "".join(read_script_blocks(page))
+    script = "".join(read_code_blocks(page, "sh", "bash"))
     for line in inline_code + script.replace("\\\n", "").splitlines():
-        for command in re.findall(r"(?:^|[|&] )cellfs\s+([a-z][^#|&]*)", line):
+        for command in re.findall(r"(?:^ *|[|&] )cellfs\s+([a-z][^#|&]*)", line):
             noun, *words = command.split()
             assert noun in complete_words(""), line
             verb = words[:1] if complete_words(noun, "") else []

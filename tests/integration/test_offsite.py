@@ -5,7 +5,6 @@ import functools
 import json
 import os
 import random
-import re
 import secrets
 import shutil
 import threading
@@ -18,6 +17,7 @@ from support.cell import (BIN_DIRECTORY, REPOSITORY_ROOT, Cell, run_cellfs, run_
                           wait_until)
 from support.deployment import initialize_cell, run_nodes
 from support.identity import issue_token
+from support.manual import read_code_blocks
 from support.monitoring import fetch_metrics
 from support.mount import run_program
 from support.offsite_remote import REMOTE, run_offsite_remote
@@ -32,8 +32,7 @@ def remote(tmp_path):
 
 
 def run_manual_block(index, directory):
-    page = (REPOSITORY_ROOT / "docs/operator/offsite.md").read_text()
-    script = re.findall(r"^```sh\n(.*?)^```", page, re.MULTILINE | re.DOTALL)[index]
+    script = read_code_blocks(REPOSITORY_ROOT / "docs/operator/offsite.md", "sh")[index]
     run_program("bash", "-euc", script.replace("/srv/", f"{directory}/"), cwd=directory,
                 env={"HOME": directory, "PATH": f"{BIN_DIRECTORY}:{os.defpath}"})
 
@@ -97,20 +96,21 @@ def test_cell_is_restored_from_the_copy_and_the_key_alone(remote, tmp_path):
 
     remote.write_config(new_site)
     run_manual_block(1, new_site)
+    run_manual_block(2, new_site)
     nodes = ("location-0", "file-1")
     template = initialize_cell(tmp_path / "unused", (*nodes, "backup-0"))
     (new_site / "inventory.toml").write_text(
         (template.directory / "inventory.toml").read_text().replace(
             'repository = "data"',
             f'repository = "{new_site}/backup", offsite_remote = "{REMOTE}"'))
-    run_manual_block(2, new_site)
+    run_manual_block(3, new_site)
     cell = Cell(new_site / "cell")
     with contextlib.ExitStack() as stack:
         for node in nodes:
             cell.get_data_directory(node).mkdir()
             stack.enter_context(run_supervisor(cell.get_node_config_path(node), "--new-cell"))
         wait_until(lambda: cell.run("file", "ls", "root.cell:/", status=None).returncode == 0, 120)
-        run_manual_block(3, new_site)
+        run_manual_block(4, new_site)
         token = issue_token(cell, "ada")
         for path, contents in files.items():
             assert cell.read_file(f"root.cell:/users/{path}", token_file=token) == contents
