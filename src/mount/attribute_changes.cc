@@ -15,10 +15,11 @@ bool changes_ownership(const pb::AttributeChanges& changes) {
   return changes.has_owner() || changes.has_group();
 }
 
-// A refusal would lose the data of the write that carries the changes.
+// A refusal would lose the data of the write that carries the changes. With --write-behind, they
+// would overtake the later writes to other files.
 bool can_accompany_write(const MountState& mount, const Node& node,
                          const pb::AttributeChanges& changes) {
-  return !changes.has_size() && !changes_ownership(changes) &&
+  return !mount.options.writes_behind && !changes.has_size() && !changes_ownership(changes) &&
          node.attributes.st_uid == mount.owners.local_user && !mount.owners.shows_only_local_user;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/required_locks.h"
 #include "mount/request.h"
+#include "mount/write_behind.h"
 
 namespace cellfs::mount {
 
@@ -25,6 +26,8 @@ std::map<uint64_t, uint64_t> list_required_lock_tokens(const Request& request,
 template <typename Method>
 Task<Result<typename Method::Reply>> mutate_under_locks(Request& request, client::View view,
                                                         typename Method::Request message) {
+  CO_TRY(co_await await_earlier_writes(request.mount, view.volume, /*written_file=*/nullptr,
+                                       request.get_call_options()));
   while (true) {
     const auto lock_tokens = list_required_lock_tokens(request, view);
     *message.mutable_header()->mutable_required_lock_tokens() = {lock_tokens.begin(),

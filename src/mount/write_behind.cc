@@ -114,7 +114,16 @@ Task<> save_changes(MountState& mount, std::string summary, std::string lines,
 
 uint64_t count_losses(const MountState& mount) {
   const client::WriteBehind* write_behind = mount.client->get_write_behind();
-  return write_behind == nullptr ? 0 : write_behind->count_losses();
+  return write_behind == nullptr ? 0 : write_behind->count_losses() + mount.write_failure_count;
+}
+
+std::vector<std::shared_ptr<OpenState>> list_open_files(const MountState& mount,
+                                                        const auto& is_selected) {
+  std::vector<std::shared_ptr<OpenState>> files;
+  for (OpenState* file : mount.open_states) {
+    if (is_selected(*file)) files.push_back(file->shared_from_this());
+  }
+  return files;
 }
 
 Result<> take_losses(const MountState& mount, uint64_t& known_loss_count) {
@@ -132,8 +141,28 @@ KnownLosses sample_backlog_losses(const MountState& mount) {
 Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOptions options) {
   client::WriteBehind* write_behind = mount.client->get_write_behind();
   if (write_behind == nullptr) co_return {};
+  const auto is_written = [](const OpenState& file) {
+    return file.write_back.has_unacknowledged_writes();
+  };
+  for (const auto& file : list_open_files(mount, is_written))
+    CO_TRY(co_await file->write_back.flush_writes(UINT64_MAX, options));
   CO_TRY(co_await write_behind->flush_changes(options));
   co_return check_backlog_losses(mount, node);
+}
+
+Task<Result<>> await_earlier_writes(MountState& mount, VolumeId volume,
+                                    const OpenState* written_file, client::CallOptions options) {
+  if (!mount.options.writes_behind) co_return {};
+  const size_t own_byte_count =
+      written_file == nullptr ? 0 : written_file->write_back.writes.get_byte_count();
+  if (mount.write_budget.volumes[volume].byte_count == own_byte_count) co_return {};
+  const auto has_queue = [&](const OpenState& file) {
+    return &file != written_file && file.node->view.volume == volume &&
+           !file.write_back.writes.is_empty();
+  };
+  for (const auto& file : list_open_files(mount, has_queue))
+    CO_TRY(co_await file->write_back.drain_writes(options));
+  co_return {};
 }
 
 Task<Result<>> sync_backlog(MountState& mount, const Node& node, KnownLosses& known_losses,

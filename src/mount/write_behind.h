@@ -7,8 +7,10 @@ namespace cellfs::mount {
 
 struct MountState;
 struct Node;
+struct OpenState;
 
-// The counts of lost backlogs that a file or directory handle need not report any more.
+// The counts of lost backlogs and refused writes that a file or directory handle need not report
+// any more.
 struct KnownLosses {
   uint64_t sync_count = 0;
   uint64_t unlock_count = 0;  // Apart, because programs ignore the errors of unlocks.
@@ -23,6 +25,10 @@ Task<Result<>> flush_backlog(MountState& mount, const Node& node, client::CallOp
 // The same for fsync. It also fails once for the losses that are not in `known_losses`.
 Task<Result<>> sync_backlog(MountState& mount, const Node& node, KnownLosses& known_losses,
                             client::CallOptions options);
+// Without the volume's lease, writes wait in the queues of their files, and no later change may
+// overtake them. A write skips the queue of `written_file`, which keeps its own order.
+Task<Result<>> await_earlier_writes(MountState& mount, VolumeId volume,
+                                    const OpenState* written_file, client::CallOptions options);
 // Fails once after a loss, for an unlock that a program has called.
 Result<> check_unlock_losses(const MountState& mount, KnownLosses& known_losses);
 // Fails if changes of the open `file` were lost.

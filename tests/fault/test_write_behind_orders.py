@@ -1,5 +1,6 @@
 """Forced orders of events that mount --write-behind once got wrong."""
 
+import contextlib
 import errno
 import fcntl
 import functools
@@ -12,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
-from support.mount import expect_errno, start_blocked_call
+from support.mappings import hold_in_process, list_failed_writes, map_file
+from support.mount import expect_errno, requires_shared_mappings, start_blocked_call
 from support.outages import pause_server
 from support.volumes import create_pair, show_volume, wait_for_standby
 from support.write_behind import hold_backlog, sync_directory
@@ -67,6 +69,59 @@ def test_fsync_and_unlock_wait_for_other_volumes(cell, start_mount, synchronize)
             call = start_blocked_call(executor, synchronize, file)
             assert not wait([call], 1).done
         call.result()
+
+
+@contextlib.contextmanager
+def hold_exclusive_lease(path):
+    with map_file(path) as (_, mapping):
+        mapping[:1] = b"m"
+        yield
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("later_call", ["fsync", "unlock", "mkdir", "write"])
+def test_no_call_overtakes_a_write_without_the_lease(cell, start_mount, later_call):
+    """A frozen mount's mapping keeps the write out of the backlog and away from the volume."""
+    volume = cell.create_volume("--server", "file-1")
+    cell.run("file", "mkdir", f"{volume}:/directory")
+    for name in ("mapped", "directory/other"):
+        cell.write_file(f"{volume}:/{name}", b"old")
+    mount, other_mount = start_mount(cell, volume, "--write-behind"), start_mount(cell, volume)
+    with (hold_in_process(hold_exclusive_lease, other_mount.path / "mapped"),
+          open(os.open(mount.path / "mapped", os.O_WRONLY), "wb", buffering=0) as file,
+          open(mount.path / "directory/other", "r+b", buffering=0) as other_file,
+          ThreadPoolExecutor() as executor):
+        fcntl.flock(other_file, fcntl.LOCK_EX)
+        calls = {"fsync": lambda: sync_directory(mount.path),
+                 "unlock": lambda: unlock_file(other_file),
+                 "mkdir": (mount.path / "directory/new").mkdir,
+                 "write": lambda: other_file.write(b"new")}
+        with other_mount.freeze():
+            changes = executor.submit(lambda: (os.pwrite(file.fileno(), b"w", 1),
+                                               calls[later_call]()))
+            assert not wait([changes], 1).done
+        changes.result()
+    assert cell.read_file(f"{volume}:/mapped") == b"mwd"
+
+
+def test_fsync_reports_a_refused_write_to_another_file(cell, start_mount):
+    """The right `w` alone gives no lease, so the write is queued."""
+    volume = cell.create_volume("--server", "file-1")
+    cell.run("user", "create", "writer")
+    cell.run("user", "token", "writer", "--output", cell.directory / "writer.token")
+    cell.write_file(f"{volume}:/file", b"old")
+    cell.run("acl", "set", f"{volume}:/", "writer", "rlw")
+    mount = start_mount(cell, volume, "--write-behind", token_file=cell.directory / "writer.token")
+    descriptor = os.open(mount.path / "file", os.O_WRONLY)
+    try:
+        cell.run("acl", "set", f"{volume}:/", "writer", "rl")
+        os.write(descriptor, b"new")
+        with expect_errno(errno.EIO):
+            sync_directory(mount.path)
+        assert list_failed_writes(mount) == [b"new"]
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
 
 
 def test_each_open_descriptor_reports_a_loss(client_network, cell, start_mount):

@@ -42,6 +42,19 @@ TEST(WriteQueue, AddsNoExtentThatTheServerWouldMishandle) {
   }
 }
 
+TEST(WriteQueue, SendsOrderedWritesOneAtATime) {
+  for (const bool is_ordered : {false, true}) {
+    WriteQueue queue;
+    queue.add_write(0, "a", {.handle_id = 1, .is_ordered = is_ordered});
+    queue.add_write(10, "b", {.handle_id = 2, .is_ordered = is_ordered});
+    queue.seal_writes();
+    const WriteQueue::Call call = queue.take_next_call().value();
+    EXPECT_EQ(queue.take_next_call().has_value(), !is_ordered);
+    queue.finish_call(call.sequence);
+    EXPECT_EQ(queue.take_next_call().has_value(), is_ordered);
+  }
+}
+
 TEST(WriteQueue, ReturnsEachExtentOfFailedWritesInOrder) {
   WriteQueue queue;
   queue.add_write(20, "a");
