@@ -15,7 +15,7 @@ import pytest
 from support.cell import wait_until
 from support.mount import (count_cached_pages, expect_errno, is_splice_cached, open_on_ending_mount,
                            read_with_sendfile, requires_shared_mappings, run_program,
-                           wait_for_lease_end)
+                           start_blocked_call, wait_for_lease_end)
 
 LARGE_FILE_BYTES = 16 << 20
 
@@ -51,6 +51,18 @@ def test_open_file_is_current_throughout_a_move(cell, start_mount):
                 fcntl.flock(seeker, fcntl.LOCK_SH)
                 assert os.lseek(seeker.fileno(), 0, os.SEEK_END) == size
             assert move.returncode == 0
+
+
+def test_appending_descriptor_seeks_to_the_truncated_end(cell, start_mount):
+    """The restart's invalidation overtakes the reply to lseek, so the kernel ignores its size."""
+    volume = create_volume_with_file(cell, bytes(1000))
+    mount, other = start_mount(cell, volume), start_mount(cell, volume)
+    with ThreadPoolExecutor() as executor, open(mount.path / "file", "ab") as file:
+        os.truncate(other.path / "file", 10)
+        cell.kill_node("file-1")
+        seek = start_blocked_call(executor, os.lseek, file.fileno(), 0, os.SEEK_END)
+        cell.start_node("file-1")
+        assert seek.result() == 10
 
 
 @pytest.mark.parametrize("absence", ["partition", "freeze"])
