@@ -140,12 +140,20 @@ class Round {
     add_step(volume, pb::PLAN_STEP_KIND_HAND_OVER, primary.name);
   }
 
+  bool awaits_lost_move_target(const AssessedVolume& volume) const {
+    if (!volume.has_job) return false;
+    const pb::VolumeEntry& entry = get_entry(volume);
+    return entry.job().kind() == pb::JOB_KIND_MOVE && !entry.job().is_cancel_requested() &&
+           cell_.get_server(entry.job().target_server()).state == ServerState::kLost &&
+           cell_.get_server(volume.primary_index).is_serving(entry.store_id());
+  }
+
   // The primaries order and pace the fills, so every unprotected volume gets its target at once.
   void plan_rebuild(const AssessedVolume& volume) {
-    if (!(volume.assessment.lacks_standby || volume.assessment.is_out_of_sync) ||
-        !volume.has_working_primary) {
-      return;
-    }
+    if (!(volume.assessment.lacks_standby || volume.assessment.is_out_of_sync)) return;
+    // That job would keep the volume without a second copy until its own timeout.
+    if (awaits_lost_move_target(volume)) add_step(volume, pb::PLAN_STEP_KIND_CANCEL_JOB, "");
+    if (!volume.has_working_primary) return;
     // A returned server catches up by difference, which ends sooner than a full copy.
     const ServerView& former = cell_.get_server(volume.silent_former_index);
     if (former.state == ServerState::kStable && former.accepts_copies()) {

@@ -36,6 +36,14 @@ class PlanCommandTest : public DatabaseTest {
                                           store_id, get_entry(1).store_id()));
   }
 
+  void run_round(const CellView& cell) {
+    DeviationIndex index;
+    const Plan plan = plan_steps(database_, cell, index.list_deviations(database_, cell), {}, {});
+    pb::ApplyPlan::Request request;
+    request.mutable_steps()->Assign(plan.steps.begin(), plan.steps.end());
+    get_value(write<pb::ApplyPlan>(request.ShortDebugString()));
+  }
+
   bool lacks_standby(uint64_t id) const {
     const CellView cell({}, database_.counters.enforces_standbys());
     return assess_volume(cell, get_entry(id)).lacks_standby;
@@ -74,19 +82,31 @@ TEST_F(PlanCommandTest, PlannedStopCancelsAMoveAndThenHandsOver) {
   const CellView cell({{.name = "a1", .state = ServerState::kStopping, .partitions = {{1, 1000}}},
                        {.name = "b1", .state = ServerState::kStable, .partitions = {{3, 1000}}}},
                       /*enforces_standbys=*/false);
-  const auto run_round = [&] {
-    DeviationIndex index;
-    const Plan plan = plan_steps(database_, cell, index.list_deviations(database_, cell), {}, {});
-    pb::ApplyPlan::Request request;
-    request.mutable_steps()->Assign(plan.steps.begin(), plan.steps.end());
-    get_value(write<pb::ApplyPlan>(request.ShortDebugString()));
-  };
   get_value(write<pb::StartJob>("volume_id: 1 kind: JOB_KIND_MOVE target_server: 'c1'"));
-  run_round();
+  run_round(cell);
   EXPECT_TRUE(get_entry(1).job().is_cancel_requested());
   complete_job(1, "error {message: 'cancelled'}");
-  run_round();
+  run_round(cell);
   EXPECT_TRUE(get_entry(1).job().is_handover());
+}
+
+TEST_F(PlanCommandTest, MoveToALostServerDoesNotDelayARebuild) {
+  const auto make_cell = [](ServerState target_state) {
+    return CellView({{.name = "a1", .state = ServerState::kStable, .partitions = {{1, 1000}}},
+                     {.name = "a2", .state = ServerState::kStable, .partitions = {{2, 1000}}},
+                     {.name = "b1", .state = ServerState::kLost},
+                     {.name = "c1", .state = target_state}},
+                    /*enforces_standbys=*/false);
+  };
+  get_value(write<pb::StartJob>("volume_id: 1 kind: JOB_KIND_MOVE target_server: 'c1'"));
+  propose_change("EVICT");
+  run_round(make_cell(ServerState::kSilent));
+  EXPECT_FALSE(get_entry(1).job().is_cancel_requested());
+  run_round(make_cell(ServerState::kLost));
+  EXPECT_TRUE(get_entry(1).job().is_cancel_requested());
+  complete_job(1, "error {message: 'cancelled'}");
+  run_round(make_cell(ServerState::kLost));
+  EXPECT_EQ(get_entry(1).standby().server(), "a2");
 }
 
 TEST_F(PlanCommandTest, SwitchNeedsTheCurrentNextStandbyAndRetainsTheOldCopy) {
