@@ -1,15 +1,17 @@
 #!/usr/bin/env bash
 # Shows that the fault campaign can fail: builds a copy of the sources with each patch of
 # tests/campaign/mutations, and requires the matching violation. Requires root.
-# Usage: scripts/check_mutations.sh
+# Usage: scripts/check_mutations.sh [PATTERN]    (a regular expression for the patches or scenarios)
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+pattern=${1:-.}
 copy=$PWD/build/mutation
 mkdir -p "$copy"
 
 # Usage: check_mutation PATCH_NAME SCENARIO VIOLATION [ACTOR...]
 check_mutation() {
+  [[ "$1 $2" =~ $pattern ]] || return 0
   rsync --recursive --links --checksum --delete --exclude=/build --exclude=/.git ./ "$copy"
   patch --quiet --strip=1 --directory="$copy" <"tests/campaign/mutations/$1.patch"
   "$copy/scripts/build.sh" release fault_campaign | tail -1
@@ -35,3 +37,12 @@ check_mutation no_majority_check partitions not_linearizable LocationActor
 check_mutation no_standby_wait standby_partitions lost_write
 check_mutation no_in_sync_check standby_partitions lost_write
 check_mutation no_standby_lease standby_partitions stale_read
+check_mutation no_volume_recall leases stale_read WriteBehindActor
+check_mutation no_backlog_sync leases lost_write WriteBehindActor
+check_mutation no_write_order leases not_a_prefix WriteBehindActor
+check_mutation no_lease_recall leases wrong_data SharedPageActor
+check_mutation no_lock_transfer leases wrong_data CounterActor
+check_mutation no_unlock_flush leases wrong_data CounterActor
+check_mutation no_sync leases_and_blackouts lost_write WriteBehindActor
+check_mutation no_standby_wait rebuilds lost_write
+check_mutation no_rebuild rebuilds no_recovery

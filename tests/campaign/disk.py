@@ -14,6 +14,7 @@ from support.cell import BIN_DIRECTORY
 CAPACITY_BYTES = 8 << 30
 SECTOR_BYTES = 512
 SYNC_DELAY_US = 1000
+MIN_COMMIT_DURATION_S = SYNC_DELAY_US / 1e6  # A faster change has not waited for a server.
 WRITE, SYNC, CREATE, RENAME = range(4)
 RECORD_HEADER = struct.Struct("7q")
 Record = collections.namedtuple("Record", "kind inode offset size old_file_size time_ns payload")

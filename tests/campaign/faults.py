@@ -14,6 +14,7 @@ from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, SERVERS, ZONES, ZONES
 from support.cell import wait_until
 
 LEASE_S = 5
+REBUILD_TIMEOUT_S = 45  # It starts within 15 s, and the volumes are small.
 
 
 @contextlib.contextmanager
@@ -308,6 +309,54 @@ def lose_protected_disk(testbed, host, generator):
                 testbed.disks[host].replace_contents(generator.choice([image, image, None]))
                 assert testbed.start_program(host, "cellfs-fileserver", "--initialize", "--config",
                                              testbed.get_node_config_path(host)).wait() == 0
+
+
+def query_majority(testbed, *arguments):
+    def try_query():
+        result = testbed.run(*arguments, "--json", status=None)
+        return result.returncode == 0 and not result.stderr and result
+
+    return json.loads(wait_until(try_query, description=arguments).stdout)
+
+
+def has_two_copies_without(testbed, host):
+    """Whether the database says so of every volume."""
+    def has_copy(name):
+        volume = query_majority(testbed, "volume", "show", name)
+        return not volume["standby"] or host in (volume["server"], volume["standby"]["server"])
+
+    return (not any(has_copy(volume["name"])
+                    for volume in query_majority(testbed, "volume", "list", "--server", host))
+            and all(volume["standby_state"] == "in_sync"
+                    for volume in query_majority(testbed, "volume", "list")))
+
+
+@contextlib.contextmanager
+def destroy_server(testbed, host, generator):
+    """Cuts the power until no volume has its only current copy on `host`, and then erases its disk.
+    The block starts when the other servers have rebuilt their copies."""
+    while True:
+        with cut_power(testbed, host, generator):
+            if all(volume["standby_state"] == "in_sync" or volume["server"] != host
+                   for volume in query_majority(testbed, "volume", "list")):
+                testbed.disks[host].replace_contents()
+                wait_until(lambda: has_two_copies_without(testbed, host), REBUILD_TIMEOUT_S,
+                           f"the rebuild of the copies on {host}", interval_s=0.2)
+                print(f"{time.strftime('%T')} rebuilt the copies on {host}\n", end="", flush=True)
+                yield
+                assert testbed.start_program(host, "cellfs-fileserver", "--initialize", "--config",
+                                             testbed.get_node_config_path(host)).wait() == 0
+                return
+        wait_until(lambda: all(volume["standby_state"] == "in_sync"
+                               for volume in query_majority(testbed, "volume", "list")))
+
+
+@contextlib.contextmanager
+def destroy_two_servers(testbed, host, generator):
+    """Some volumes survive the second loss only if the rebuild after the first was complete."""
+    second_host = generator.choice([node for node in FILE_SERVERS if node != host])
+    with destroy_server(testbed, host, generator), destroy_server(testbed, second_host, generator):
+        yield
 
 
 @contextlib.contextmanager

@@ -14,10 +14,12 @@ from support.mount import EXTRA_OPTIONS, is_mounted
 class Mount:
     """Its paths depend only on `host` and `volume`, so several actors can use one daemon."""
 
-    def __init__(self, testbed, host, volume):
+    def __init__(self, testbed, host, volume, *options):
         self.testbed = testbed
         self.host = host
         self.volume = volume
+        self.options = dict.fromkeys([*options, *EXTRA_OPTIONS])
+        self.cache_directory = testbed.disks[host].path / volume
         self.path = testbed.directory / "nodes" / host / "mount" / volume
         self.log_path = testbed.directory.parent / f"mount-{host}-{volume}.log"
 
@@ -28,8 +30,8 @@ class Mount:
             while not is_mounted(self.path):
                 self.daemon = self.testbed.start_program(
                     self.host, "cellfs", "mount", self.path, "--volume", self.volume,
-                    "--cache-directory", self.testbed.disks[self.host].path / self.volume,
-                    "--foreground", *EXTRA_OPTIONS, token_file=token_file, stderr=log_file)
+                    "--cache-directory", self.cache_directory, "--foreground", *self.options,
+                    token_file=token_file, stderr=log_file)
                 self.testbed.mount_daemons[self.host].append(self.daemon)
                 wait_until(lambda: is_mounted(self.path) or self.daemon.poll() is not None,
                            timeout_s=200)

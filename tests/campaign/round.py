@@ -54,12 +54,16 @@ def compare_errors_with_faults(findings, scheduler):
 
 def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
-    testbed = Testbed(options.directory / "cell", scenario.partitions, scenario.has_zones)
+    testbed = Testbed(options.directory / "cell", scenario.partitions, scenario.has_zones,
+                      scenario.divides_cpus)
     if scenario.has_standbys:
         testbed.run("volume", "default-standby", "on")
     load = Load(testbed, scenario, options)
     actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors
               if options.only_actors is None or make_actor.__name__ in options.only_actors]
+    for volume in testbed.run_json("volume", "list") if scenario.protects_every_volume else []:
+        if not volume["standby_state"]:  # The load exempts the volumes on which it tests claims.
+            testbed.run("volume", "add-standby", volume["name"])
     scheduler = Scheduler(testbed)
     schedule = draw_schedule(scenario.sequences, options.seed, options.duration)
 
@@ -77,8 +81,8 @@ def run_scenario(options, findings):
 
     try:
         recovery.wait_for_recovery(testbed)
-        if scenario.has_zones:
-            testbed.run("status", "--wait")  # Every volume has two copies in two zones.
+        if scenario.has_zones or scenario.protects_every_volume:
+            testbed.run("status", "--wait")  # Every volume has two copies, in two zones if any.
         if "--lost-server" not in scenario.load_options:
             recovery.check_volumes(testbed)
     finally:

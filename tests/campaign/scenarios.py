@@ -9,7 +9,9 @@ from campaign.actors.administration import CallbackActor, DirectoryActor, Placem
 from campaign.actors.claims import ClaimActor
 from campaign.actors.descriptors import DESCRIPTOR_ACTORS, AppendActor
 from campaign.actors.jobs import ExpiringJobActor, JobActor
+from campaign.actors.leases import LEASE_ACTORS
 from campaign.actors.locations import LocationActor
+from campaign.actors.migrations import MigrationActor
 from campaign.actors.mounts import MountActor
 from campaign.actors.names import OpenRaceActor, VolumeNameActor
 from campaign.actors.progress import MajorityActor, ProgressActor
@@ -22,6 +24,7 @@ from campaign.actors.snapshots import SnapshotActor
 from campaign.actors.space import SpaceActor, accept_full_disk_errors
 from campaign.actors.tools import StrictToolActor, ToolActor
 from campaign.actors.trees import TreeActor
+from campaign.actors.write_behind import WriteBehindActor
 from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
 from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, LOCATION_SERVERS, SERVERS, ZONES
 
@@ -49,6 +52,8 @@ class Scenario:
     load_extension_s: int = 3
     has_standbys: bool = False  # For the volumes of the load and of the actors.
     has_zones: bool = False
+    protects_every_volume: bool = False
+    divides_cpus: bool = False  # Each file server has four CPUs, and a loop on each.
 
 
 def check_failover(result, findings):
@@ -245,3 +250,28 @@ SCENARIOS["zone_outages"] = Scenario([
     has_standbys=True, has_zones=True)
 SCENARIOS["retry_storm"] = dataclasses.replace(SCENARIOS["hardest_case"],
                                                workloads=("shared", "retry_storm"))
+# The faults of each sequence are too short for a lease to expire, and their actors accept no error.
+SHORT_OUTAGES = [
+    FaultSequence([*faults.CRASH_FAULTS, faults.restart_server, faults.stop_server,
+                   faults.isolate_host, faults.drop_replies, faults.reset_connections],
+                  FILE_SERVERS, (0.1, 3), (0.5, 3)),
+    FaultSequence([faults.isolate_host, faults.lose_packets, faults.stop_mounts], CLIENTS[1:],
+                  (0.2, 6), (3, 8)),
+    FaultSequence([faults.crash_server, faults.stop_server], [SYNC_SITE], (0.5, 3), (4, 10)),
+]
+LEASE_USERS = (*LEASE_ACTORS, WriteBehindActor)
+SCENARIOS["leases"] = Scenario(SHORT_OUTAGES, actors=LEASE_USERS)
+SCENARIOS["leases_with_standbys"] = Scenario(SHORT_OUTAGES, actors=LEASE_USERS, has_standbys=True)
+SCENARIOS["leases_and_blackouts"] = Scenario([
+    FaultSequence([faults.cut_power], SERVERS, (0.3, 1), (6, 12), len(SERVERS)),
+], actors=LEASE_USERS)
+SCENARIOS["rebuilds"] = Scenario([
+    FaultSequence([faults.destroy_two_servers], FILE_SERVERS, WHOLE_ROUND_S, (2, 6)),
+    FaultSequence([faults.crash_server, faults.kill_node], [SYNC_SITE], (0.1, 3), (6, 20)),
+], actors=(*LEASE_USERS, MountActor, SnapshotActor), min_duration_s=50, load_extension_s=10,
+    has_standbys=True, protects_every_volume=True)
+SCENARIOS["cpu_division"] = Scenario([
+    FaultSequence([faults.reset_connections, faults.lose_packets, faults.drop_replies,
+                   faults.slow_disk, faults.crash_server], FILE_SERVERS, (0.1, 2), (1, 4)),
+], actors=(*LEASE_USERS, MountActor, MigrationActor), workloads=("shared", "pulses"),
+    divides_cpus=True)

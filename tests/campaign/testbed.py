@@ -20,8 +20,9 @@ HOSTS = SERVERS + CLIENTS
 ZONES = {"north": FILE_SERVERS[:2] + LOCATION_SERVERS[:2],
          "south": FILE_SERVERS[2:] + LOCATION_SERVERS[2:4], "third-site": LOCATION_SERVERS[4:]}
 ZONES_BY_NODE = {node: zone for zone, nodes in ZONES.items() for node in nodes}
-FILE_SERVER_SECTION = """file_server = {{ data_directories = {}, thread_count = 2, \
+FILE_SERVER_SECTION = """file_server = {{ data_directories = {}, thread_count = {}, \
 cache_size = "16M", allow_damage_injection = true }}"""
+DIVIDED_CPU_COUNT = 4  # A server divides that many, if it has a loop on each.
 LOCATION_SERVER_SECTION = 'location_server = { data_directory = "data" }'
 
 
@@ -37,10 +38,12 @@ def list_thread_states(pid):
 class Testbed(Cell):
     """Needs private network, mount and PID namespaces, whose end cleans up everything."""
 
-    def __init__(self, directory, partitions, has_zones=False):
+    def __init__(self, directory, partitions, has_zones=False, divides_cpus=False):
         super().__init__(directory)
+        self.divides_cpus = divides_cpus
         self.has_zones = has_zones
-        self.file_server_section = FILE_SERVER_SECTION.format(list(partitions))
+        self.file_server_section = FILE_SERVER_SECTION.format(
+            list(partitions), DIVIDED_CPU_COUNT if divides_cpus else 2)
         self.network = Network()
         self.supervisors = {}
         self.mount_daemons = {host: [] for host in CLIENTS}
@@ -74,9 +77,14 @@ class Testbed(Cell):
 
     def start_program(self, host, program, *arguments, token_file=None, **options):
         settings = [f"{key}={value}" for key, value in self.disks[host].get_environment().items()]
+        cpus = sorted(os.sched_getaffinity(0))
+        if self.divides_cpus and host in FILE_SERVERS:
+            first_index = FILE_SERVERS.index(host) * DIVIDED_CPU_COUNT
+            cpus = [cpus[(first_index + index) % len(cpus)] for index in range(DIVIDED_CPU_COUNT)]
         return subprocess.Popen(
-            ["nsenter", f"--net=/run/netns/{host}", "env", *settings, BIN_DIRECTORY / program,
-             *map(str, arguments)], env=self.get_environment(token_file), **options)
+            ["nsenter", f"--net=/run/netns/{host}", "taskset", "-c", ",".join(map(str, cpus)),
+             "env", *settings, BIN_DIRECTORY / program, *map(str, arguments)],
+            env=self.get_environment(token_file), **options)
 
     def start_on_host(self, host, *arguments):
         return self.start_program(host, "cellfs", *arguments, text=True, errors="replace",

@@ -14,6 +14,9 @@ BUSY_LIMIT_CPU_COUNT = 8
 FULL_RATE_CPU_COUNT = 16
 # They reboot machines during promotions, which can leave a volume offline: see known-issues.md.
 OMITTED_SCENARIOS = ["planned_stops", "zone_outages"]
+# Only scripts/fault_campaign.sh runs these, because of their cost.
+OMITTED_SCENARIOS += ["leases", "leases_with_standbys", "leases_and_blackouts", "rebuilds",
+                      "cpu_division"]
 
 pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="requires root")
 

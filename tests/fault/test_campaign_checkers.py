@@ -14,8 +14,10 @@ from campaign.actors.mounts import encode_number, overlaps_outage
 from campaign.actors.names import ReplacedFile, check_refusal
 from campaign.disk_errors import DiskError, DiskFault, find_spurious_errors
 from campaign.file_model import OPEN_MODES, CheckedFile, FileModel, WrongResult
+from campaign.findings import Findings
 from campaign.linearizability import ABSENT, Command, Entry, is_linearizable
 from campaign.outages import Symptom, is_explained
+from campaign.scenarios import check_overload_limits
 from support.cell import REPOSITORY_ROOT
 
 ENTRY = Entry(id=7, server="a", quota_bytes=1, release=0)
@@ -169,6 +171,20 @@ SUMMARY: ThreadSanitizer: data race
 """
     command = ["awk", "-f", REPOSITORY_ROOT / "tests/sanitizer_reports.awk"]
     assert subprocess.run(command, input=report, text=True).returncode == expected_status
+
+
+@pytest.mark.parametrize("changed_fields, expected_kinds", [
+    ({}, []), ({"busy_reply_max_ms": 201}, ["time_limit"]),
+    ({"control_reply_max_ms": 2001}, ["time_limit"]), ({"read_ms": 10_001}, ["time_limit"] * 2),
+    ({"busy_reply_count": 0}, ["invalid_round"])])
+def test_overload_verdict(changed_fields, expected_kinds):
+    result = {"busy_reply_count": 1, "busy_reply_max_ms": 200, "control_reply_max_ms": 2000,
+              "read_ms": 10_000, **changed_fields}
+    result["groups"] = dict.fromkeys(["cached_lab", "uncached_lab"],
+                                     {"read": {"max_ms": result["read_ms"]}})
+    findings = Findings()
+    check_overload_limits(result, findings)
+    assert [violation.partition(":")[0] for violation in findings.violations] == expected_kinds
 
 
 def test_mutations_apply_to_the_sources():

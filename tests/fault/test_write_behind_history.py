@@ -188,3 +188,11 @@ def test_the_checker_finds_violations(value, requires_sync, expected_kinds):
              for index, digest in enumerate(["first", "second", "third", "fourth", "fifth"])]
     view = View("snapshot", 2.1, 2.2, "digest", value, requires_sync)
     assert [kind for kind, _ in list_violations(steps, [view])] == expected_kinds
+
+
+@pytest.mark.parametrize("start_time, expected_kinds", [(1.1, []), (2.1, ["stale"])])
+def test_the_checker_requires_a_queued_write_after_a_later_call(start_time, expected_kinds):
+    steps = [Step(0, "first", 0, True), Step(1, "second", 0, False, is_queued=True),
+             Step(2, "third", 0, False)]
+    view = View("snapshot", start_time, start_time + 0.1, "digest", "first", False)
+    assert [kind for kind, _ in list_violations(steps, [view])] == expected_kinds

@@ -28,7 +28,7 @@ class MountUser(Actor):
     """An actor for which every error and every long wait needs a fault that explains it."""
 
     @contextlib.contextmanager
-    def check_calls(self, name, mount, expiry_errnos=()):
+    def check_calls(self, name, mount, expiry_errnos=(), checks_delay=True):
         """Records and suppresses the block's failure. `expiry_errnos` are those with which the
         block fails if one of its locks or removed files has expired."""
         begin = time.monotonic()
@@ -48,7 +48,7 @@ class MountUser(Actor):
             statement = traceback.extract_tb(error.__traceback__)[-1].line
             self.report_failure("spurious_error", name, mount,
                                 f"{errno.errorcode[error.errno]} in {statement}: {error.strerror}")
-        if time.monotonic() > begin + MAX_DELAY_S:
+        if checks_delay and time.monotonic() > begin + MAX_DELAY_S:
             self.add_symptom("delay", f"{name} on {mount.host}", begin)
 
     def report_failure(self, kind, name, mount, cause):
