@@ -202,6 +202,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [An expected failure accepts only its final check](expected-failures.md)
 - [The compiler cache, and no precompiled headers](compiler-cache.md)
 - [A review of the design, the caveats and the administrator's tasks](design-review.md)
+- [Names, and procedures that can be followed](names-and-procedures.md)
 - [What we assume of libraries and the kernel](library-assumptions.md)
 - [Unbounded requests and platform assumptions in the servers](server-limits-and-platforms.md)
 - [Offering the load](load-generator.md)
