@@ -40,9 +40,10 @@ Three steps that we had derived from the former text were wrong:
 | `check run` exits with 3 if it finds damage | It exits with 0 if it has repaired all of it |
 | After a partial `zone retire`, follow the steps for a dead server and repeat it | The repeated command fails with "no server is in zone", because those steps have removed the last one |
 
-The rehearsal also showed that `status` calls a rolled-back disk's volumes only "offline", and that
-it suggests creating `root.cell` after the loss of the database. The steps now say how to recognize
-both.
+The rehearsal also showed that `status` called a rolled-back disk's volumes only "offline", and that
+it suggested creating `root.cell` after the loss of the database. It now names the cause and the
+working command in both cases. We kept the default of `promote`: choosing the volume's own server
+would make the command wait for a dead one.
 
 The tests of the manual found only code blocks at the start of a line, which is why earlier pages
 had broken their lists around each block. They now also read indented blocks, and select them by

@@ -22,8 +22,9 @@ class PromoteVolume : public ToolCommand {
  private:
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_, "A volume whose read-write copy is lost");
-    arguments.add_optional("NODE", server_,
-                           "Its new server; default: one that has the newest copy");
+    arguments.add_optional(
+        "NODE", server_,
+        "Its new server, or after a rollback its own; default: that of the newest copy");
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {

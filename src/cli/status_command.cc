@@ -151,7 +151,8 @@ Json describe_problems(const CellStatus& cell_status) {
                 "gone for good, run `cellfs zone retire ZONE`");
   } else if (cell_status.lacks_root_volume) {
     find_or_add("there is no root volume",
-                "start a new cell's first file server, or run `cellfs volume create root.cell`");
+                "after a loss of the location database, run `cellfs backup restore-cell`; in a new "
+                "cell, start the first file server, or run `cellfs volume create root.cell`");
   }
   if (cell_status.jobs) add_stalled_jobs(*cell_status.jobs, find_or_add);
   add_uncovered_volumes(cell_status, find_or_add);

@@ -12,7 +12,7 @@ import pytest
 from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, run_cellfs, wait_until
 from support.manual import CODE_BLOCK, read_code_blocks
 from support.mount import is_mounted, run_program
-from support.volumes import lose_database, replace_disk
+from support.volumes import lose_database, replace_disk, save_disk
 
 JOURNAL_INDEX = REPOSITORY_ROOT / "journal/README.md"
 PAGES = [REPOSITORY_ROOT / "README.md", REPOSITORY_ROOT / "CHANGELOG.md", JOURNAL_INDEX,
@@ -213,6 +213,27 @@ def test_lost_disk_and_dead_server(run_page, start_cell, tmp_path):
     assert [cell.read_file(path) for path in paths] == [b"saved", b"saved"]
 
 
+def find_remedy(cell, description):
+    problems = cell.run_json("status")["problems"]
+    return next((row["remedy"] for row in problems if description in row["description"]), None)
+
+
+def test_status_names_a_rolled_back_disk_and_its_remedy(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-1")
+    cell.run("volume", "add-replica", name, "file-0")
+    save_disk(cell, "file-1", tmp_path / "saved")
+    cell.write_file(f"{name}:/file", b"released")
+    cell.run("volume", "release", name)
+    replace_disk(cell, "file-1", tmp_path / "saved")
+    cell.start_node("file-1")
+
+    remedy = wait_until(lambda: find_remedy(cell, "whose disk lacks acknowledged changes"))
+    command = re.search("`cellfs (volume promote .*?)`", remedy)[1]
+    cell.run(*command.replace("NAME", name).split())
+    assert cell.read_file(f"{name}:/file") == b"released"
+
+
 def test_lost_location_servers(run_page, start_cell):
     cell = start_cell(file_servers=1, location_servers=5)
     name = cell.create_volume()
@@ -220,7 +241,7 @@ def test_lost_location_servers(run_page, start_cell):
         replace_disk(cell, node)
     cell.get_data_directory("location-2").mkdir()
     cell.start_node("location-2")
-    wait_until(lambda: "its disk is empty or old" in str(cell.run_json("status")["problems"]))
+    wait_until(lambda: find_remedy(cell, "its disk is empty or old"))
 
     run_page("docs/operator/recovery.md", cell.config_path, section="Lost location servers")
     wait_until(lambda: cell.run_json("status")["quorum"]["has_majority"])
@@ -234,6 +255,7 @@ def test_lost_location_database(run_page, start_cell, tmp_path):
     cell.write_file(path, b"after the backup")
     lose_database(cell)
     wait_until(lambda: cell.run_json("partition", "list"))
+    assert "restore-cell" in wait_until(lambda: find_remedy(cell, "there is no root volume"))
 
     for section in "A lost location database", "A lost cell":
         run_page("docs/operator/recovery.md", cell.config_path, section=section)

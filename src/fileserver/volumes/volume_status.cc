@@ -74,8 +74,20 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
   add_metric(status, "cellfs_maintenance_bytes_total", context.dumped_bytes, {{"kind", "dump"}});
   add_metric(status, "cellfs_maintenance_bytes_total", context.scrubbed_bytes, {{"kind", "check"}});
   add_metric(status, "cellfs_claims", context.claims.list_claims().size());
+  VolumeList rolled_back;
+  VolumeList other_offline;
+  for (const LocalVolume* local : offline) {
+    const StoredCopy& copy = local->read_write;
+    const bool is_rolled_back = copy.is_usable() && copy.get_state().is_rolled_back();
+    (is_rolled_back ? rolled_back : other_offline).push_back(local);
+  }
   add_volume_problem(
-      status, offline, "offline volumes",
+      status, rolled_back, "offline volumes whose disk lacks acknowledged changes",
+      fmt::format("Run `cellfs backup restore-server {0}`, `cellfs volume promote NAME {0}` or "
+                  "`cellfs volume accept-loss NAME`.",
+                  context.self.name));
+  add_volume_problem(
+      status, other_offline, "offline volumes",
       "Mount or repair any disk that `cellfs partition list` shows as missing or failed. "
       "If it is lost, run `cellfs backup restore-server`, `cellfs volume promote` or `cellfs "
       "volume accept-loss`.");
