@@ -17,10 +17,7 @@ class CallLimit {
   int get_max_call_count(TimePoint now) const { return static_cast<int>(compute_limit(now)); }
   // Negative if the user is over the limit.
   int count_free_calls(TimePoint now) const {
-    int count = get_max_call_count(now);
-    for (const Interval& interval : intervals_)
-      count -= interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
-    return count;
+    return get_max_call_count(now) - count_active_calls(now);
   }
 
   // Adds or removes calls that have begun at `start_time`.
@@ -31,9 +28,11 @@ class CallLimit {
     if (number == interval.number) interval.call_count += change;
   }
 
-  void record_timeout(TimePoint now) {
-    limit_ = std::max(compute_limit(now) - 1, 1.0);
-    reduction_time_ = now;
+  void record_timeout(TimePoint now) { reduce_limit(compute_limit(now), now); }
+  // For a heavy user's timed-out call that was refused, and is no longer active. A limit far above
+  // the active calls would regrow faster than their refusals lower it, and so never apply.
+  void record_heavy_refusal(TimePoint now) {
+    reduce_limit(std::min(compute_limit(now), 2.0 * (count_active_calls(now) + 1)), now);
   }
 
  private:
@@ -44,6 +43,18 @@ class CallLimit {
 
   static int64_t get_interval_number(TimePoint time) {
     return time.time_since_epoch() / kCallCountingInterval;
+  }
+
+  int count_active_calls(TimePoint now) const {
+    int count = 0;
+    for (const Interval& interval : intervals_)
+      count += interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
+    return count;
+  }
+
+  void reduce_limit(double limit, TimePoint now) {
+    limit_ = std::max(limit - 1, 1.0);
+    reduction_time_ = now;
   }
 
   double compute_limit(TimePoint now) const {

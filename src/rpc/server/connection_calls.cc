@@ -178,8 +178,13 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
   }
   if (!call.park_time && call.call_class == pb::CALL_CLASS_USER) {
     if (!call.is_refused) shard.get_metrics().user_waits.record_duration(now - call.arrival_time);
-    if (!is_in_handler_ && now >= call.queue_time + sched::kQueueTimeout)
-      account.call_limit.record_timeout(now);
+    if (!is_in_handler_ && now >= call.queue_time + sched::kQueueTimeout) {
+      if (call.is_refused && call.is_user_heavy) {
+        account.call_limit.record_heavy_refusal(now);
+      } else {
+        account.call_limit.record_timeout(now);
+      }
+    }
     if (!is_in_handler_ && now >= call.arrival_time + sched::kCongestionDelay)
       connection_.record_delay(sched::Resource::kDisk);
   }

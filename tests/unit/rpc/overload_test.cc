@@ -247,6 +247,28 @@ TEST_F(OverloadTest, UserWhoseCallsAllTimeOutSendsFewAtOnce) {
   });
 }
 
+TEST_F(OverloadTest, HeavyUserWhoseOnlyCallIsRefusedSendsFewAtOnce) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    consume_cpu(10ms);
+    call.send_reply(make_payload(call.is_user_heavy() ? "heavy" : "light"));
+  });
+  start_server();
+  const auto channel = open_channel();
+  // A round can fail, because the limit grows while the machine stalls.
+  wait_until([&] {
+    if (call_method(*channel, kCustom).value_or("") != "heavy") return false;
+    const PendingReply refusal = start_call(*channel, kHold);
+    run_loop_for(2 * sched::kQueueTimeout);
+    for (Call& call : take_held_calls(0)) call.send_error({.code = ErrorCode::kBusy});
+    EXPECT_FALSE(wait_for_reply(refusal));
+    start_calls(*channel, sched::kMaxGrantCallCount, kHold);
+    run_loop_for(sched::kQueueTimeout);
+    std::vector<Call> calls = take_held_calls(0);
+    for (Call& call : calls) call.mark_parked();  // Their ends then do not lower the limit.
+    return !calls.empty() && calls.size() <= 4;
+  });
+}
+
 TEST_F(OverloadTest, ParkedCallsAreNotChargedForTheirConnectionsLargeReplies) {
   const auto parking_method = declare_method(9);
   server_->add_raw_handler(parking_method, [this](Call call, auto) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace cellfs::sched {
 namespace {
 
@@ -34,6 +36,26 @@ TEST_F(CallLimitTest, SettlesAtWhatTheDiskServesAndRecovers) {
   run_rounds(0, 10);
   EXPECT_EQ(limit_.get_max_call_count(now_), 1);
   EXPECT_EQ(limit_.get_max_call_count(now_ + 5s), kMaxUserCallCount);
+}
+
+// Thousands of equal users share the loop, so each has only a few calls in flight.
+TEST_F(CallLimitTest, RestrictsAHeavyUserWithFewActiveCalls) {
+  for (int round = 0; round < 5; ++round) {
+    const TimePoint start_time = std::exchange(now_, now_ + kQueueTimeout);
+    const int call_count = std::min(limit_.get_max_call_count(start_time), 3);
+    limit_.add_active_calls(call_count, start_time);
+    for (int index = 0; index < call_count; ++index) {
+      limit_.add_active_calls(-1, start_time);
+      limit_.record_heavy_refusal(now_);
+    }
+  }
+  EXPECT_EQ(limit_.get_max_call_count(now_), 1);
+}
+
+TEST_F(CallLimitTest, OneRefusalAmongManyActiveCallsLowersTheLimitByOne) {
+  limit_.add_active_calls(kMaxUserCallCount / 2, now_);
+  limit_.record_heavy_refusal(now_);
+  EXPECT_EQ(limit_.get_max_call_count(now_), kMaxUserCallCount - 1);
 }
 
 TEST_F(CallLimitTest, StuckCallsStopCountingAndTheLimitRemains) {
