@@ -65,6 +65,7 @@ void ControllerHost::start_action(ControlledVolume& volume, const Action& action
       // A volume whose standby is in sync follows all others.
       const double load = local.read_write_load.get_load(Clock::now());
       return fill_queue_.request_permit(local.id, classify_fill(local, volume.prefilled_server),
+                                        get_fill_target(*local.entry),
                                         local.entry->standby().is_in_sync() ? -1 : load);
     }
     case ActionKind::kReleaseFillPermit:

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <string>
 #include <utility>
 
 #include "base/ids.h"
@@ -24,28 +25,38 @@ class FillQueue {
   // `on_grant` may run inside the other methods, and must not call them.
   explicit FillQueue(std::function<void(VolumeId)> on_grant) : on_grant_(std::move(on_grant)) {}
 
-  void request_permit(VolumeId id, FillClass fill_class, double load);
+  void request_permit(VolumeId id, FillClass fill_class, const std::string& server, double load);
   // Also withdraws a request that waits.
   void release_permit(VolumeId id);
   bool has_permit(VolumeId id) const;
 
  private:
-  struct Request {
-    FillClass fill_class{};
-    double load = 0;
-    bool is_granted = false;
+  struct Target {
+    size_t granted_count = 0;
+    std::set<std::pair<double, VolumeId>, std::greater<>> waiting;  // By load.
   };
 
   struct Pool {
     size_t free_count = 0;
-    std::set<std::pair<double, VolumeId>, std::greater<>> waiting = {};  // By load.
+    size_t max_count_per_target = 0;             // Otherwise the slowest target collects them all.
+    std::map<std::string, Target> targets = {};  // By server. Never removed.
   };
 
+  struct Request {
+    Pool& pool;
+    Target& target;
+    double load = 0;
+    bool is_granted = false;
+  };
+
+  static Target* find_next_target(Pool& pool);
   void grant_permits(Pool& pool);
 
   const std::function<void(VolumeId)> on_grant_;
   // By FillClass.
-  std::array<Pool, 3> pools_{Pool{.free_count = 64}, Pool{.free_count = 24}, Pool{.free_count = 8}};
+  std::array<Pool, 3> pools_{Pool{.free_count = 256, .max_count_per_target = 64},
+                             Pool{.free_count = 24, .max_count_per_target = 24},
+                             Pool{.free_count = 8, .max_count_per_target = 8}};
   std::map<VolumeId, Request> requests_;
 };
 

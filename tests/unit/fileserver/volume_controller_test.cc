@@ -181,12 +181,29 @@ TEST(FillQueue, BusiestVolumeIsNextAndShortFillsPassLongOnes) {
   std::vector<VolumeId> granted;
   FillQueue queue([&](VolumeId id) { granted.push_back(id); });
   for (uint64_t id = 1; id <= 1000; ++id)
-    queue.request_permit(VolumeId{id}, FillClass::kRebuild, id == 500 ? 2 : 1);
+    queue.request_permit(VolumeId{id}, FillClass::kRebuild, id % 2 ? "a" : "b", id == 500 ? 2 : 1);
   granted.clear();
-  queue.request_permit(VolumeId{1001}, FillClass::kShort, 0);
+  queue.request_permit(VolumeId{1001}, FillClass::kShort, "a", 0);
   queue.release_permit(VolumeId{1000});
   queue.release_permit(VolumeId{1});
   EXPECT_EQ(granted, (std::vector{VolumeId{1001}, VolumeId{500}}));
+}
+
+TEST(FillQueue, SlowTargetDoesNotBlockTheShortFillsToAnother) {
+  std::vector<VolumeId> granted;
+  FillQueue queue([&](VolumeId id) { granted.push_back(id); });
+  const auto is_slow = [](VolumeId id) { return std::to_underlying(id) % 2 == 0; };
+  for (uint64_t id = 1; id <= 2000; ++id)
+    queue.request_permit(VolumeId{id}, FillClass::kShort, is_slow(VolumeId{id}) ? "a" : "b", 1);
+  int finished_count = 0;
+  while (!granted.empty()) {
+    for (const VolumeId id : std::exchange(granted, {})) {
+      if (is_slow(id)) continue;
+      queue.release_permit(id);
+      ++finished_count;
+    }
+  }
+  EXPECT_EQ(finished_count, 1000);
 }
 
 TEST(StandbyTakeover, AnsweredProbeDelaysTheSilenceButNotTheLeaseExpiry) {
