@@ -31,6 +31,11 @@ The first version required an entry for `StageMove` too. An existing test showed
 until every location server was down, and so never got the entry. Now any server may stage a volume that is unknown to the callee. The copy records that
 server, and no other's move builds on it or takes it for its own.
 
+## Who may decide a move
+
+`DecideMove` checked its caller only while the target had a hidden copy and a current entry. Requiring the entry always would stop a handoff after a restart in an outage,
+and refuse the source once the job has ended. So the copy records the server that staged it. That server passes if there is no entry, or the copy is published; otherwise the entry decides.
+
 ## What remains
 
 - Tokens are bearer tokens, so a running, compromised file server receives those of its callers. Closing that needs a proof of possession in every

@@ -51,6 +51,8 @@ class VolumeManager {
         hourly_snapshots_(context_,
                           {settings.hourly_snapshot_interval, settings.hourly_snapshot_count}) {
     context_.find_cached_entry = [this](VolumeId id) { return entry_cache_.get_record(id).entry; };
+    for (const auto& [server, address] : entry_cache_.get_addresses())
+      peers_.set_address(server, address);
     peers_.set_address(config.node.name, config.node.address);
     // Mounts could not report their open files while the volume refused their calls.
     volumes_.set_resumption_observer([&files](VolumeId id) { files.start_grace_period(id); });

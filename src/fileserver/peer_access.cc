@@ -79,6 +79,17 @@ bool is_from_other_source(const StoredCopy& copy, const rpc::Call& call) {
   return !source.empty() && source != call.get_identity().name;
 }
 
+Result<> check_move_decider(const Context& context, const rpc::Call& call, uint64_t volume_id,
+                            const StoredCopy& copy) {
+  const pb::CopyState state = copy.get_state();
+  const std::string& caller = call.get_identity().name;
+  if ((state.move_source() == caller || state.unverified_source() == caller) &&
+      (state.phase() == pb::COPY_PHASE_ACTIVE || !find_entry(context, volume_id))) {
+    return {};
+  }
+  return check_sender(context, call, volume_id);
+}
+
 Task<Result<>> check_reader(Context& context, rpc::Call& call, pb::SnapshotSource source) {
   const auth::Identity caller = call.get_identity();
   const uint64_t volume_id = source.volume_id();

@@ -27,6 +27,11 @@ Result<bool> check_move_source(const Context& context, const rpc::Call& call,
 // Whether `copy` exists, and was staged in that way by another server than the caller.
 bool is_from_other_source(const StoredCopy& copy, const rpc::Call& call);
 
+// For a DecideMove about `copy`. The entry decides while the copy is hidden. Without an entry, and
+// once the copy is published, the server that staged it passes too. kBusy as for check_sender.
+Result<> check_move_decider(const Context& context, const rpc::Call& call, uint64_t volume_id,
+                            const StoredCopy& copy);
+
 // For a call that reads `source`. A server with a read-only copy may read only releases. It waits
 // briefly for an entry that names the caller, and then fails with kUnavailable.
 Task<Result<>> check_reader(Context& context, rpc::Call& call, pb::SnapshotSource source);

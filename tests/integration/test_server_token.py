@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import run_cellfs, wait_until
-from support.known_issues import check_known_issue
+from support.identity import issue_token
 from support.raw_calls import CallError, call_method
 
 UNASSIGNED = "knows no assignment"
@@ -188,8 +188,8 @@ def test_file_server_has_no_key_that_signs_tokens_or_certificates(cell):
                 assert not any(secret in path.read_bytes() for secret in secrets), path
 
 
-def pulls_from_other_host(cell):
-    """Whether file-1 connects to a source address that file-2 names, and so presents its token."""
+def stage_from_other_host(cell):
+    """Returns the reply, unless file-1 connects to the address that file-2 names as its own."""
     with socket.create_server(("127.0.0.1", 0)) as other_host, ThreadPoolExecutor() as executor:
         address = "%s:%d" % other_host.getsockname()
         reply = executor.submit(
@@ -198,25 +198,69 @@ def pulls_from_other_host(cell):
         while not reply.done():
             if select.select([other_host], [], [], 0.1)[0]:
                 other_host.close()
-                return True
-        assert "volume 99999" in reply.result()  # The real file-2 has answered the pull.
-        return False
+                pytest.fail("file-1 would have presented its token to another host")
+        return reply.result()
 
 
 def test_source_address_cannot_name_another_host(cell):
     name = cell.create_volume("--server", "file-2")
     cell.run("volume", "add-replica", name, "file-1")
     cell.run("volume", "release", name)
-    assert not pulls_from_other_host(cell)
+    assert "volume 99999" in stage_from_other_host(cell)  # The real file-2 has answered the pull.
 
 
-@pytest.mark.known_issue("a file server does not store its peers' addresses")
-def test_source_address_cannot_name_another_host_after_a_restart_in_an_outage(start_cell):
-    cell = start_cell(file_servers=3, location_servers=1)
+def wait_for_entry_cache(cell, node, text):
+    path = cell.get_data_directory(node) / "location-entries"
+    wait_until(lambda: path.exists() and text.encode() in path.read_bytes())
+
+
+def restart_in_outage(cell, node, keeps_entry_cache):
     cell.kill_node("location-0")
-    cell.kill_node("file-1")
-    cell.run("cluster", "start", cell.directory, "file-1", "--timeout", 1, status=None)
-    wait_until(lambda: "error" not in call_as_server(cell, "file-1", "ListLocalVolumes", ""), 120)
-    has_connected = pulls_from_other_host(cell)
-    with check_known_issue():
-        assert not has_connected
+    cell.kill_node(node)
+    if not keeps_entry_cache:
+        (cell.get_data_directory(node) / "location-entries").unlink()
+    cell.run("cluster", "start", cell.directory, node, "--timeout", 1, status=None)
+    wait_until(lambda: "error" not in call_as_server(cell, node, "ListLocalVolumes", ""), 120)
+
+
+@pytest.mark.parametrize("keeps_entry_cache, message",
+                         [(True, "volume 99999"), (False, "address of file-2 is unknown")])
+def test_source_address_cannot_name_another_host_after_a_restart_in_an_outage(
+        start_cell, keeps_entry_cache, message):
+    cell = start_cell(file_servers=3, location_servers=1)
+    wait_for_entry_cache(cell, "file-1", "%s:%d" % cell.get_address("file-2"))
+    restart_in_outage(cell, "file-1", keeps_entry_cache)
+    assert message in stage_from_other_host(cell)
+
+
+def call_as_source(cell, method, request):
+    return call_method(cell, cell.get_node_config_path("file-0").with_name("server.token"),
+                       "file-1", method, request)
+
+
+def test_only_the_source_confirms_a_move(cell):
+    name = cell.create_volume("--server", "file-0")
+    volume_id = cell.run_json("volume", "show", name)["id"]
+    cell.run("volume", "move", name, "file-1")
+    copies = call_method(cell, issue_token(cell, "admin"), "file-1", "ListStoredCopies",
+                         f"volume_id: {volume_id}")
+    job_id = re.search(r"job_id: (\d+)", copies)[1]
+    decision = f"volume_id: {volume_id} job_id: {job_id}"
+    assert UNASSIGNED in call_as_server(cell, "file-1", "DecideMove", decision)
+    assert "is_published: true" in call_as_source(cell, "DecideMove", decision)
+
+
+def test_only_the_source_discards_a_staged_copy_after_a_restart(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name, volume_id = create_volume(cell, "file-1")
+    wait_for_entry_cache(cell, "file-1", name)
+    restart_in_outage(cell, "file-1", keeps_entry_cache=True)
+    cell.kill_node("file-0")
+    with pytest.raises(CallError, match="file-0") as error:  # The pull leaves an empty copy.
+        call_as_source(cell, "StageMove", f'source {{ volume_id: {volume_id} server: "file-0" '
+                       "snapshot_id: 9 } job_id: 9999")
+    assert UNASSIGNED not in str(error.value)
+    decision = f"volume_id: {volume_id} job_id: 9999"
+    assert UNASSIGNED in call_as_server(cell, "file-1", "DecideMove", decision)
+    call_as_source(cell, "DecideMove", decision)
+    assert "error" not in call_as_server(cell, "file-1", "DecideMove", decision)  # No copy is left.

@@ -48,6 +48,7 @@ EntryCache::EntryCache(EventLoop& loop, std::string server_name, std::vector<Pat
     }
   }
   position_ = newest.position();
+  addresses_.insert(newest.addresses().begin(), newest.addresses().end());
   for (const pb::CachedEntries::Volume& volume : newest.volumes()) {
     records_[VolumeId{volume.id()}] = {
         volume.min_generation(),
@@ -90,6 +91,12 @@ void EntryCache::store_record(VolumeId id, Record record) {
   loop_.defer([this] { changed_.notify(); });
 }
 
+void EntryCache::store_address(const std::string& server, const std::string& address) {
+  if (std::exchange(addresses_[server], address) == address) return;
+  changed_addresses_[server] = address;
+  loop_.defer([this] { changed_.notify(); });
+}
+
 bool EntryCache::is_saving(VolumeId id) const {
   return is_disk_usable_ && (changed_ids_.contains(id) || written_records_.contains(id));
 }
@@ -107,7 +114,7 @@ void EntryCache::resume_waiters() {
 Task<> EntryCache::save_records() {
   size_t appended_count = 0;
   for (Result<> result;;) {
-    while (result && changed_ids_.empty()) {
+    while (result && changed_ids_.empty() && changed_addresses_.empty()) {
       resume_waiters();
       co_await changed_.wait_for(loop_, kIdleWait);
     }
@@ -117,6 +124,8 @@ Task<> EntryCache::save_records() {
       written_records_[id] = records_.at(id);
     appended_count = replaces_file ? 0 : appended_count + written_records_.size();
     const std::map<VolumeId, Record> records = replaces_file ? records_ : written_records_;
+    const Addresses addresses = replaces_file ? addresses_ : changed_addresses_;
+    changed_addresses_.clear();
     const pb::Freshness position = position_;
     Timer timer(loop_);
     timer.start_at(Clock::now() + kMaxWriteWait, [this] {
@@ -124,8 +133,8 @@ Task<> EntryCache::save_records() {
       resume_waiters();
     });
     const bool had_failed = !result;
-    result = co_await run_on_pool(loop_, writer_,
-                                  [&] { return write_records(position, records, replaces_file); });
+    result = co_await run_on_pool(
+        loop_, writer_, [&] { return write_records(position, records, addresses, replaces_file); });
     timer.cancel();
     written_records_.clear();
     is_disk_usable_ = result.has_value();
@@ -139,10 +148,11 @@ Task<> EntryCache::save_records() {
 // No descriptor stays open, so that a failed disk can be unmounted.
 Result<> EntryCache::write_records(const pb::Freshness& position,
                                    const std::map<VolumeId, Record>& records,
-                                   bool replaces_file) const {
+                                   const Addresses& addresses, bool replaces_file) const {
   pb::CachedEntries batch;
   batch.set_server(server_name_);
   *batch.mutable_position() = position;
+  batch.mutable_addresses()->insert(addresses.begin(), addresses.end());
   for (const auto& [id, record] : records) {
     pb::CachedEntries::Volume& volume = *batch.add_volumes();
     volume.set_id(std::to_underlying(id));

@@ -1,6 +1,6 @@
-// The last location entries that this server has received, and the database's position. They
-// outlast a restart, so that the server can return them to a database that has lost them. Used only
-// on the manager's loop.
+// The last location entries and peers' addresses that this server has received, and the database's
+// position. They outlast a restart, so that the server can return the entries to a database that
+// has lost them, and need not believe a caller's address. Used only on the manager's loop.
 #pragma once
 
 #include <map>
@@ -21,6 +21,8 @@ class EntryCache {
     bool is_purged = false;                        // By this server.
   };
 
+  using Addresses = std::map<std::string, std::string>;  // By server.
+
   // Loads the newest of `paths`.
   EntryCache(EventLoop& loop, std::string server_name, std::vector<Path> paths);
 
@@ -36,6 +38,10 @@ class EntryCache {
   // Ignores a record that is not newer than the volume's last one.
   void store_record(VolumeId id, Record record);
 
+  const Addresses& get_addresses() const { return addresses_; }
+  // It is saved no later than the records that are stored after it.
+  void store_address(const std::string& server, const std::string& address);
+
   // Whether a step must wait for the volume's record. A stuck or failed disk ends the wait.
   bool is_saving(VolumeId id) const;
   // Returns when the current or next write ends or is overdue.
@@ -44,7 +50,7 @@ class EntryCache {
  private:
   Task<> save_records();
   Result<> write_records(const pb::Freshness& position, const std::map<VolumeId, Record>& records,
-                         bool replaces_file) const;
+                         const Addresses& addresses, bool replaces_file) const;
   void resume_waiters();
 
   EventLoop& loop_;
@@ -53,6 +59,8 @@ class EntryCache {
   Path path_;
   pb::Freshness position_;
   std::map<VolumeId, Record> records_;
+  Addresses addresses_;
+  Addresses changed_addresses_;                 // Since the last write started.
   std::set<VolumeId> changed_ids_;              // Since the last write started.
   std::map<VolumeId, Record> written_records_;  // Of the write in progress.
   bool needs_replacement_ = true;               // The file cannot be extended.

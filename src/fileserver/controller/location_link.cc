@@ -229,6 +229,8 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
       observe_server(server);
       // Only these replies arrive in the order of the log.
       context_.peers.set_stopping(server.name(), server.is_stopping());
+      if (server.kind() == pb::SERVER_KIND_FILE && server.name() != node_.name)
+        cache_.store_address(server.name(), server.address());
     }
     observer_.on_entries(reply);
     vouch_generation_ = reply.vouch_generation();

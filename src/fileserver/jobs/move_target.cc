@@ -162,11 +162,13 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
   LocalVolume& local = context.volumes.get_volume(VolumeId{decision.volume_id()});
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
-  if (local.incoming && local.entry) CO_TRY(check_sender(context, call, decision.volume_id()));
   pb::DecideMove::Reply reply;
-  const TargetAction action = plan_target_action(local.get_status(), decision);
+  TargetAction action = plan_target_action(local.get_status(), decision);
   const StoredCopy& copy = action == TargetAction::kConfirm ? local.read_write : local.incoming;
-  switch (is_from_other_source(copy, call) ? TargetAction::kRefuse : action) {
+  if (is_from_other_source(copy, call)) action = TargetAction::kRefuse;
+  if (action != TargetAction::kRefuse)
+    CO_TRY(check_move_decider(context, call, decision.volume_id(), copy));
+  switch (action) {
     case TargetAction::kRefuse:
       if (decision.fencing_number() != 0 && context.closed_partition_count > 0) {
         co_return make_error(ErrorCode::kUnavailable,

@@ -101,12 +101,12 @@ Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, 
   co_return meter.get_byte_count();
 }
 
-// A pull presents this server's token, so a caller cannot replace the host that the location
-// database has named. The address serves a server that has started without the database.
-void learn_source_address(Peers& peers, const pb::SnapshotSource& source) {
+// A pull presents this server's token, so only the location database can name the host. The port
+// can have changed while no location server answers.
+void learn_source_port(Peers& peers, const pb::SnapshotSource& source) {
   const Result<HostAndPort> claimed = parse_address(source.address());
   const Result<HostAndPort> known = parse_address(peers.get_address(source.server()).value_or(""));
-  if (claimed && (!known || known->host == claimed->host))
+  if (claimed && known && known->host == claimed->host)
     peers.set_address(source.server(), source.address());
 }
 
@@ -163,7 +163,7 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
                                        WorkKind kind,
                                        std::shared_ptr<store::SpaceReservation> reservation,
                                        Duration stall_timeout, SpaceCheck check_space) {
-  learn_source_address(context.peers, source);
+  learn_source_port(context.peers, source);
   CO_TRY_ASSIGN(rpc::Channel* const channel,
                 context.peers.get_channel(source.server(), PeerTraffic::kPulls));
   pb::OpenDump::Request open;
@@ -277,6 +277,7 @@ Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource
   pb::CopyState state;
   state.set_phase(pb::COPY_PHASE_STAGED);
   state.set_job_id(job_id);
+  if (!is_replica) state.set_move_source(source.server());
   if (is_unverified) state.set_unverified_source(source.server());
   return context.volumes.create_copy(descriptor, state, store_id, required_bytes);
 }
