@@ -1,15 +1,19 @@
 """`cellfs user sync` against slapd."""
 
 import base64
+import contextlib
+import signal
 import socket
+import subprocess
+import threading
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import stop_process, wait_until
 from support.identity import create_user, issue_token, restart_supervisor
 from support.ldap_server import (GROUPS, PEOPLE, LdapServer, create_certificate, format_entry,
                                  format_group, format_user, get_group_dn, get_user_dn,
-                                 run_range_proxy)
+                                 run_proxy, run_range_proxy)
 from support.monitoring import fetch_metrics
 
 
@@ -213,6 +217,69 @@ def test_home_with_another_owner_is_not_replaced(cell, ldap, run_sync):
     cell.run("volume", "set", "user.ada", "--owner", "augusta")
     assert run_sync() == {}
     assert cell.read_file("root.cell:/users/augusta/note") == b"ada"
+
+
+@pytest.mark.parametrize("change", ["membership", "lock"])
+def test_delayed_sync_does_not_undo_a_later_one(cell, ldap, run_sync, change):
+    ldap.start(format_user("ada") + format_user("ben") + format_group("club", [get_user_dn("ada")]))
+
+    def set_access(is_granted):
+        if change == "membership":
+            ldap.set_values(get_group_dn("club"), "memberUid", ["ben"] * is_granted)
+        else:
+            ldap.set_values(get_user_dn("ben"), "nsAccountLock", str(not is_granted).upper())
+
+    run_sync()
+    set_access(False)
+    run_sync()
+    set_access(True)
+    has_read, may_continue = threading.Event(), threading.Event()
+
+    def hold_group(data):
+        if b"cn=club" in data:
+            has_read.set()
+            may_continue.wait()
+        return data
+
+    with run_proxy(ldap, filter_reply=hold_group) as url:
+        path = cell.directory / "delayed.toml"
+        path.write_text(cell.config_path.read_text() + ldap.format_section(urls=[url]))
+        with cell.start_command("user", "sync", "--config", path,
+                                stderr=subprocess.PIPE) as delayed:
+            try:
+                assert has_read.wait(60)
+                set_access(False)
+                assert run_sync() == {}
+            finally:
+                may_continue.set()
+            errors = delayed.stderr.read()
+    assert list_members(cell, "club") == ["ada"]
+    assert list_disabled_users(cell) == (["ben"] if change == "lock" else [])
+    assert delayed.returncode == 1 and b"a later `user sync` has begun" in errors
+
+
+def test_home_follows_its_user_after_a_delayed_sync_has_renamed_it(cell, ldap, run_sync):
+    ldap.start(format_user("ada"))
+    run_sync()
+    write_note(cell, "ada")
+    cell.kill_node("file-0")
+    with contextlib.ExitStack() as stack:
+        syncs = []
+        for old_name, name in ("ada", "augusta"), ("augusta", "lovelace"):
+            ldap.rename_entry(get_user_dn(old_name), f"uid={name}")
+            sync = stack.enter_context(
+                cell.start_command("user", "sync", "--config", cell.directory / "sync.toml"))
+            stack.callback(sync.kill)
+            wait_until(lambda: cell.run("user", "show", name, status=None).returncode == 0)
+            stop_process(sync.pid)
+            syncs.append(sync)
+        cell.start_node("file-0")
+        for sync in syncs:
+            sync.send_signal(signal.SIGCONT)
+            sync.wait()
+    run_sync()
+    assert list_homes(cell) == ["lovelace"]
+    assert cell.read_file("root.cell:/users/lovelace/note") == b"ada"
 
 
 def test_nested_cyclic_posix_and_ranged_groups(cell, ldap, run_sync):

@@ -89,6 +89,8 @@ class LdapServer:
             "dbnosync", f'suffix "{SUFFIX}"', f'rootdn "{MANAGER}"', f'rootpw "{PASSWORD}"',
             "security tls=1", access_rules, "access to * by users read by anonymous auth", ""]))
         program = PACKAGE_DIRECTORY / "usr/sbin/slapd"
+        library_directory = next(PACKAGE_DIRECTORY.glob("usr/lib/*/libslapi*")).parent
+        environment = {**os.environ, "LD_LIBRARY_PATH": str(library_directory)}
         if not any((self.directory / "data").iterdir()):
             entries = "".join([
                 format_entry(SUFFIX, {"objectClass": ["dcObject", "organization"], "o": "Example"}),
@@ -97,9 +99,9 @@ class LdapServer:
                 format_entry(READER, {"objectClass": "person", "sn": "reader",
                                       "userPassword": PASSWORD}), entries])
         subprocess.run([program, "-T", "add", "-q", "-f", config_path], input=entries, text=True,
-                       check=True)
+                       check=True, env=environment)
         self.process = subprocess.Popen(
-            [program, "-d", "0", "-f", config_path, "-h", " ".join(self.urls)])
+            [program, "-d", "0", "-f", config_path, "-h", " ".join(self.urls)], env=environment)
 
         def is_listening():
             assert self.process.poll() is None
@@ -139,8 +141,8 @@ class LdapServer:
 
 
 @contextlib.contextmanager
-def run_range_proxy(ldap):
-    """Yields a URL at which ";range=N-x" is ";range=N-*", which slapd cannot store."""
+def run_proxy(ldap, filter_request=bytes, filter_reply=bytes):
+    """Yields a URL at which the plaintext passes through the filters."""
     server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     server_context.load_cert_chain(ldap.certificate, ldap.certificate.with_suffix(".key"))
     client_context = ssl.create_default_context(cafile=ldap.certificate)
@@ -151,10 +153,10 @@ def run_range_proxy(ldap):
         with server_context.wrap_socket(connection, server_side=True) as client, \
                 client_context.wrap_socket(socket.create_connection((ldap.host, 16636)),
                                            server_hostname=ldap.host) as server:
-            routes = {client: (server, rb"\*", b"x"), server: (client, b"x", b"*")}
+            routes = {client: (server, filter_request), server: (client, filter_reply)}
             while data := (source := select.select(list(routes), [], [])[0][0]).recv(1 << 16):
-                target, old, new = routes[source]
-                target.sendall(re.sub(rb"(;range=\d+-)" + old, rb"\1" + new, data))
+                target, filter_data = routes[source]
+                target.sendall(filter_data(data))
 
     with socketserver.TCPServer((ldap.host, 0), forward_messages) as proxy:
         threading.Thread(target=proxy.serve_forever).start()
@@ -162,3 +164,9 @@ def run_range_proxy(ldap):
             yield f"ldaps://{ldap.host}:{proxy.server_address[1]}"
         finally:
             proxy.shutdown()
+
+
+def run_range_proxy(ldap):
+    """Yields a URL at which ";range=N-x" is ";range=N-*", which slapd cannot store."""
+    return run_proxy(ldap, lambda data: re.sub(rb"(;range=\d+-)\*", rb"\1x", data),
+                     lambda data: re.sub(rb"(;range=\d+-)x", rb"\1*", data))

@@ -26,11 +26,26 @@ Task<Result<std::optional<pb::VolumeEntry>>> find_owned_volume(Context context,
   co_return *volume;
 }
 
+// Does nothing unless the volume exists and `user` owns it.
+Task<Result<>> advance_generation(Context context, const pb::Principal& user, std::string name) {
+  context.start_time = Clock::now();
+  CO_TRY_ASSIGN(const auto volume, co_await find_owned_volume(context, user, std::move(name)));
+  if (!volume) co_return {};
+  pb::UpdateVolume::Request request;
+  request.set_volume_id(volume->id());
+  CO_TRY(co_await context.location.write<pb::UpdateVolume>(request, context.get_deadline()));
+  co_return {};
+}
+
 class HomeSync {
  public:
   HomeSync(FileContext& context, const LdapConfig& config, const auth::Directory& cell,
-           const std::set<int32_t>& adopted_ids)
-      : context_(context), config_(config), cell_(cell), adopted_ids_(adopted_ids) {
+           const std::set<int32_t>& adopted_ids, uint64_t sync_id)
+      : context_(context),
+        config_(config),
+        cell_(cell),
+        adopted_ids_(adopted_ids),
+        sync_id_(sync_id) {
     for (const auto& [name, id] : cell.get_ids_by_name()) {
       const pb::Principal* user = cell.find_by_id(id);
       if (id < 0 || !user->has_ldap()) continue;
@@ -86,8 +101,13 @@ class HomeSync {
     CO_TRY_ASSIGN(const auto volume,
                   co_await find_owned_volume(cell, user, make_volume_name(old_name)));
     if (!volume) co_return {};
+    // A sync that begins after this check changes the generation, in record_partial_home.
+    pb::SyncPrincipals::Request check;
+    check.set_sync_id(sync_id_);
+    CO_TRY(co_await cell.location.write<pb::SyncPrincipals>(check, cell.get_deadline()));
     pb::UpdateVolume::Request request;
     set_request_volume(request, *volume);
+    request.set_expected_generation(volume->generation());
     request.set_name(make_volume_name(new_name));
     CO_TRY_ASSIGN(const auto reply,
                   co_await cell.location.write<pb::UpdateVolume>(request, cell.get_deadline()));
@@ -237,6 +257,7 @@ class HomeSync {
   const LdapConfig& config_;
   const auth::Directory& cell_;
   const std::set<int32_t>& adopted_ids_;
+  const uint64_t sync_id_;
   std::set<std::string> lower_names_;  // Of the linked users.
   std::vector<Home> homes_;            // Those that are not set up for the user's name.
   HomeDirectory directory_;
@@ -249,6 +270,10 @@ Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
                                    pb::SyncPrincipals::Change& rename) {
   const std::string& home_name = user.ldap().home_name();
   if (home_name == user.name()) co_return {};
+  for (const std::string& name : {home_name, make_former_name(home_name, user.id())}) {
+    if (!home_name.empty())
+      CO_TRY(co_await advance_generation(context, user, make_volume_name(name)));
+  }
   CO_TRY_ASSIGN(const auto volume,
                 co_await find_owned_volume(context, user, make_volume_name(user.name())));
   if (volume) {
@@ -262,8 +287,8 @@ Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
 
 Task<Result<HomeSyncReport>> sync_homes(FileContext& context, const LdapConfig& config,
                                         const auth::Directory& cell,
-                                        const std::set<int32_t>& adopted_ids) {
-  co_return co_await HomeSync(context, config, cell, adopted_ids).run();
+                                        const std::set<int32_t>& adopted_ids, uint64_t sync_id) {
+  co_return co_await HomeSync(context, config, cell, adopted_ids, sync_id).run();
 }
 
 }  // namespace cellfs::cli

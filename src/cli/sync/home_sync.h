@@ -14,7 +14,8 @@ struct HomeSyncReport {
 };
 
 // `rename` is about to replace the name under which an incomplete sync may have left the user's
-// home, so this adds that name to it. It calls no file server.
+// home, so this adds that name to it. Afterwards an earlier sync cannot rename that home. It calls
+// no file server.
 Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
                                    pb::SyncPrincipals::Change& rename);
 
@@ -22,6 +23,6 @@ Task<Result<>> record_partial_home(Context context, const pb::Principal& user,
 // home directory keeps it, whatever it leads to.
 Task<Result<HomeSyncReport>> sync_homes(FileContext& context, const LdapConfig& config,
                                         const auth::Directory& cell,
-                                        const std::set<int32_t>& adopted_ids);
+                                        const std::set<int32_t>& adopted_ids, uint64_t sync_id);
 
 }  // namespace cellfs::cli

@@ -1,8 +1,10 @@
 // `cellfs user sync`. Each step starts from the database's state, so the next run completes an
-// interrupted one.
+// interrupted one. The database refuses the changes of a run once a later one has begun, whose
+// LDAP entries are newer.
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/random.h"
 #include "cli/sync/home_sync.h"
 #include "cli/sync/sync_plan.h"
 #include "location_client/identity_calls.h"
@@ -45,7 +47,12 @@ class SyncUsers : public FileCommand {
 
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY_ASSIGN(const LdapConfig config, read_ldap_config(context.cell.config.root));
-    // First, so that the LDAP entries are no older than what another sync has stored.
+    // First, so that what this run reads is no older than what another one has stored.
+    if (!is_dry_run_) {
+      pb::SyncPrincipals::Request request;
+      request.set_begins_sync(true);
+      CO_TRY(co_await send_changes(context.cell, request));
+    }
     CO_TRY(co_await update_principals(context.cell));
     CO_TRY_ASSIGN(const auto caller, co_await context.cell.location.read<pb::GetIdentity>(
                                          {}, get_call_deadline(context.cell)));
@@ -110,9 +117,10 @@ class SyncUsers : public FileCommand {
     co_await run_concurrently(groups.size(), kConcurrency, [&](size_t index) {
       return change_members(context.cell, groups[index].first, groups[index].second);
     });
+    CO_TRY(fencing_result_);
 
     CO_TRY_ASSIGN(const HomeSyncReport homes,
-                  co_await sync_homes(context, config, cell_, adopted_ids));
+                  co_await sync_homes(context, config, cell_, adopted_ids, sync_id_));
     add_count("created_volume_count", homes.created_volume_count);
     std::ranges::copy(homes.problems, std::back_inserter(problems_));
     CO_TRY(co_await apply_changes(context.cell, homes.changes));
@@ -129,6 +137,16 @@ class SyncUsers : public FileCommand {
     co_return {};
   }
 
+  Task<Result<pb::SyncPrincipals::Reply>> send_changes(Context& context,
+                                                       pb::SyncPrincipals::Request request) const {
+    request.set_sync_id(sync_id_);
+    auto reply =
+        co_await context.location.write<pb::SyncPrincipals>(request, get_call_deadline(context));
+    if (!reply && reply.error().code == ErrorCode::kUnsupported)
+      co_return add_context(reply.error(), "upgrade every location server to 0.7.0 first");
+    co_return reply;
+  }
+
   Task<Result<std::vector<pb::PrincipalResult>>> apply_changes(Context& context,
                                                                const Changes& changes) {
     std::vector<pb::PrincipalResult> results;
@@ -137,13 +155,9 @@ class SyncUsers : public FileCommand {
       const auto begin = changes.begin() + std::ssize(results);
       request.mutable_changes()->Add(
           begin, begin + std::min<ptrdiff_t>(client::kLocationBatchSize, changes.end() - begin));
-      const auto reply =
-          co_await context.location.write<pb::SyncPrincipals>(request, get_call_deadline(context));
-      if (!reply && reply.error().code == ErrorCode::kUnsupported)
-        co_return add_context(reply.error(), "upgrade every location server to 0.7.0 first");
-      CO_TRY(reply);
+      CO_TRY_ASSIGN(const auto reply, co_await send_changes(context, request));
       has_changes_ = true;
-      results.insert(results.end(), reply->results().begin(), reply->results().end());
+      results.insert(results.end(), reply.results().begin(), reply.results().end());
     }
     co_return results;
   }
@@ -152,17 +166,21 @@ class SyncUsers : public FileCommand {
                         const MembershipChanges& changes) {
     const std::vector added_users(changes.added_users.begin(), changes.added_users.end());
     for (const bool adds : {false, true}) {
-      for (std::span users = adds ? added_users : changes.removed_users; !users.empty();) {
+      for (std::span users = adds ? added_users : changes.removed_users;
+           !users.empty() && fencing_result_;) {
         const auto batch = users.first(std::min(client::kLocationBatchSize, users.size()));
         users = users.subspan(batch.size());
         pb::ChangeGroupMembers::Request request;
         request.set_group(group);
+        request.set_sync_id(sync_id_);
         (adds ? request.mutable_added_members() : request.mutable_removed_members())
             ->Add(batch.begin(), batch.end());
         const auto reply = co_await context.location.write<pb::ChangeGroupMembers>(
             request, get_call_deadline(context));
         if (reply) {
           add_count(adds ? "added_membership_count" : "removed_membership_count", batch.size());
+        } else if (reply.error().code == ErrorCode::kFenced) {
+          fencing_result_ = std::unexpected(reply.error());
         } else {
           problems_.push_back(fmt::format("the members of {}: {}", group, reply.error().message));
         }
@@ -188,6 +206,8 @@ class SyncUsers : public FileCommand {
   bool is_dry_run_ = false;
   std::optional<uint64_t> max_removal_count_;
   SyncOptions options_;
+  const uint64_t sync_id_ = generate_random_id();
+  Result<> fencing_result_;  // An error once a change of members has met a later run.
   auth::Directory cell_;
   pb::Freshness position_;  // Of `cell_`.
   bool has_changes_ = false;

@@ -9,7 +9,7 @@
 namespace cellfs::location {
 
 // See Command.rule_version.
-inline constexpr uint32_t kRuleVersion = 7;
+inline constexpr uint32_t kRuleVersion = 8;
 inline constexpr uint32_t kPlannerRuleVersion = 6;    // The first with the planner.
 inline constexpr uint32_t kMinMemberRuleVersion = 3;  // That of release 0.4.0.
 

@@ -31,6 +31,8 @@ void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
 void remove_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
                                 size_t count);
+// kFenced if `sync_id` is neither 0 nor that of the `user sync` that began last.
+Result<> check_sync_id(const Transaction& transaction, uint64_t sync_id);
 void store_principal(Database& database, pb::Principal principal);
 void erase_retired_keys(pb::TokenKeys& keys);
 // Retires those of counters.pending_retired_key_ids that no member is registered with.

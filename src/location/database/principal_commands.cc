@@ -299,9 +299,20 @@ Result<int32_t> sync_principal(const Transaction& transaction,
 
 }  // namespace
 
+Result<> check_sync_id(const Transaction& transaction, uint64_t sync_id) {
+  if (sync_id == 0 || sync_id == transaction.database.counters.sync_id() ||
+      !transaction.has_rule_version(8)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFenced, "a later `user sync` has begun, and takes over");
+}
+
 Reply<pb::SyncPrincipals> execute(const Transaction& transaction,
                                   const pb::SyncPrincipals::Request& request) {
   TRY(check_batch_size(request.changes_size()));
+  if (request.begins_sync() && transaction.has_rule_version(8))
+    transaction.database.counters.set_sync_id(request.sync_id());
+  TRY(check_sync_id(transaction, request.sync_id()));
   pb::SyncPrincipals::Reply reply;
   for (const pb::SyncPrincipals::Change& change : request.changes()) {
     pb::PrincipalResult& result = *reply.add_results();
@@ -367,6 +378,7 @@ Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
                                       const pb::ChangeGroupMembers::Request& request) {
   Database& database = transaction.database;
   TRY(check_batch_size(request.added_members_size() + request.removed_members_size()));
+  TRY(check_sync_id(transaction, request.sync_id()));
   TRY_ASSIGN(const pb::Principal group, copy_principal(database, request.group()));
   if (group.id() > 0 || is_implicit_group(group.id())) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a group with a member list",
