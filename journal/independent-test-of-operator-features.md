@@ -27,7 +27,7 @@ All findings but the last came from reading, and each has a test that fails with
 
 ## What remains
 
-The first has an expected-failure test. The others come from reading, and were not forced.
+These were open in 0.7.0. All four have since been forced and fixed: see [the server token](server-token.md), [the sync](bugs/delayed-sync-undoes-later-one.md) and [the copies](bugs/offsite-fetch-gives-other-cell.md).
 
 - A file server that has reached no location server since its start knows no hosts, and believes a caller's address. Closing that needs the addresses in its entry cache.
 - `DecideMove` checks its caller only while the target has a current entry. Another server that guesses the job's ID can then discard the staged copy, or end inherited leases early. It reads nothing that way.

@@ -21,8 +21,8 @@ class SendCopy : public Command {
                         options.config_file.string());
     }
     TRY_ASSIGN(const OffsiteSendReport report,
-               send_offsite_copy(nightly.repository, *nightly.offsite, config.node.name,
-                                 options.timeout.value_or(1min)));
+               send_offsite_copy(nightly.repository, *nightly.offsite, config.cell,
+                                 config.node.name, options.timeout.value_or(1min)));
     print_result({{"copy", report.copy},
                   {"is_full", report.is_full},
                   {"sent_pack_count", report.sent_pack_count},
@@ -40,15 +40,20 @@ class RemoteCommand : public Command {
     arguments.add_optional("--rclone-config", config_.rclone_config_file,
                            "Defines the remote; default: rclone's own");
     arguments.add_optional("--host", host_, "Only the copies of this backup host");
+    arguments.add_optional("--cell", cell_id_, "Only the copies of this cell, from `offsite list`");
   }
 
   Result<> execute(const GlobalOptions& options) final {
     TRY_ASSIGN(const OffsiteRemote remote, OffsiteRemote::open(config_));
     TRY_ASSIGN(std::vector<OffsiteCopy> copies, list_offsite_copies(remote));
-    std::erase_if(copies, [&](const auto& copy) { return !host_.empty() && copy.host != host_; });
+    std::erase_if(copies, [&](const auto& copy) {
+      return (!host_.empty() && copy.host != host_) ||
+             (!cell_id_.empty() && copy.cell_id != cell_id_);
+    });
     if (!copies.empty()) return run(options, remote, copies);
-    return make_error(ErrorCode::kNotFound, "{} has no complete copy{}", config_.remote,
-                      host_.empty() ? "" : " of " + host_);
+    return make_error(ErrorCode::kNotFound, "{} has no complete copy{}{}", config_.remote,
+                      host_.empty() ? "" : " of " + host_,
+                      cell_id_.empty() ? "" : " of the cell " + cell_id_);
   }
 
  private:
@@ -57,6 +62,7 @@ class RemoteCommand : public Command {
 
   OffsiteConfig config_;
   std::string host_;
+  std::string cell_id_;
 };
 
 class ListCopies : public RemoteCommand {
@@ -64,7 +70,8 @@ class ListCopies : public RemoteCommand {
                const std::vector<OffsiteCopy>& copies) override {
     Json rows = Json::array();
     for (const OffsiteCopy& copy : copies) {
-      rows.push_back({{"host", copy.host},
+      rows.push_back({{"cell", copy.cell_id},
+                      {"host", copy.host},
                       {"time", format_wall_time(copy.time_ns)},
                       {"sent_bytes", copy.sent_bytes},
                       {"series_bytes", copy.series_bytes},
@@ -85,15 +92,10 @@ class FetchCopy : public RemoteCommand {
   }
 
   Result<OffsiteCopy> choose_copy(const std::vector<OffsiteCopy>& copies) const {
-    if (!name_.empty()) {
-      const auto found = std::ranges::find(copies, name_, &OffsiteCopy::name);
-      if (found != copies.end()) return *found;
-      return make_error(ErrorCode::kNotFound, "no such complete copy: {}", name_);
-    }
-    if (copies.front().host == copies.back().host) return copies.back();
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the remote has copies of several hosts, such as {} and {}: pass --host",
-                      copies.front().host, copies.back().host);
+    if (name_.empty()) return choose_newest_copy(copies);
+    const auto found = std::ranges::find(copies, name_, &OffsiteCopy::name);
+    if (found != copies.end()) return *found;
+    return make_error(ErrorCode::kNotFound, "no such complete copy: {}", name_);
   }
 
   Result<> run(const GlobalOptions& options, const OffsiteRemote& remote,

@@ -279,6 +279,25 @@ def test_copy_with_a_wrong_clock_does_not_stay_the_newest(volume, day_count):
     assert is_full == (day_count == 1000)  # Otherwise that series would last for years.
 
 
+@pytest.mark.parametrize("is_other_cell", [True, False])
+def test_copies_of_two_repositories_under_one_host_name_are_not_mixed(
+        cell, start_cell, volume, remote, tmp_path, is_other_cell):
+    (tmp_path / "other").mkdir()
+    other = OffsiteVolume(start_cell(location_servers=1) if is_other_cell else cell,
+                          tmp_path / "other", remote)
+    shutil.copy(volume.key_path, other.key_path)
+    name = volume.send_copy()["copy"]
+    other.send_copy()
+    if not is_other_cell:  # Until then, the other repository could be this one's successor.
+        volume.change_and_back_up()
+        name = volume.send_copy()["copy"]
+    option = "--cell" if is_other_cell else "--copy"
+    result = volume.run_offsite("fetch", "--repository", tmp_path / "unused", status=1)
+    assert f"pass {option}".encode() in result.stderr
+    [row] = [row for row in json.loads(volume.run_offsite("list").stdout) if row["copy"] == name]
+    assert volume.fetch_files(option, row[option[2:]]) == volume.files
+
+
 def test_fetch_reports_a_dump_that_was_lost_before_it_was_sent(volume, tmp_path):
     volume.send_copy()
     sent_paths = set((volume.repository / "packs").iterdir())

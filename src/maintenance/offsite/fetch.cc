@@ -1,6 +1,7 @@
 #include "maintenance/offsite/fetch.h"
 
 #include <ctime>
+#include <ranges>
 
 #include "maintenance/file_owner.h"
 #include "maintenance/offsite/manifest.h"
@@ -73,15 +74,50 @@ Result<std::vector<OffsiteCopy>> list_offsite_copies(const OffsiteRemote& remote
   TRY_ASSIGN(const FileSizes sizes, remote.list_files(""));
   std::map<Path, uint64_t> bytes_by_attempt;
   for (const auto& [path, size] : sizes) bytes_by_attempt[Path(path).parent_path()] += size;
+  // The ID changes with the certificate authority, while the series continues.
+  std::map<Path, std::string> cell_ids_by_series;
+  for (const auto& [attempt, byte_count] : bytes_by_attempt) {
+    const std::string name = attempt.filename();
+    if (name.size() > kCellIdOffset && parse_time_ns(name))
+      cell_ids_by_series[attempt.parent_path()] = name.substr(kCellIdOffset);
+  }
   std::vector<OffsiteCopy> copies;
   std::map<Path, uint64_t> bytes_by_series;
   for (const auto& [attempt, byte_count] : bytes_by_attempt) {
     const uint64_t series_bytes = bytes_by_series[attempt.parent_path()] += byte_count;
     const std::optional<int64_t> time_ns = parse_time_ns(attempt.filename());
-    if (time_ns && std::ranges::distance(attempt) == 3 && sizes.contains(attempt / kCompletionFile))
-      copies.push_back({attempt, *attempt.begin(), *time_ns, byte_count, series_bytes});
+    if (time_ns && std::ranges::distance(attempt) == 3 &&
+        sizes.contains(attempt / kCompletionFile)) {
+      copies.push_back({attempt, *attempt.begin(), cell_ids_by_series[attempt.parent_path()],
+                        *time_ns, byte_count, series_bytes});
+    }
   }
   return copies;
+}
+
+Result<OffsiteCopy> choose_newest_copy(const std::vector<OffsiteCopy>& copies) {
+  const OffsiteCopy& newest = copies.back();
+  if (copies.front().host != newest.host) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the remote has copies of several hosts, such as {} and {}: pass --host",
+                      copies.front().host, newest.host);
+  }
+  for (const OffsiteCopy& copy : copies) {
+    if (copy.cell_id.empty() || copy.cell_id == newest.cell_id) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the remote has copies of several cells, such as '{}' and '{}': pass --cell",
+                      copy.cell_id, newest.cell_id);
+  }
+  const Path series = Path(newest.name).parent_path();
+  for (const OffsiteCopy& copy : std::views::reverse(copies)) {
+    const Path attempt = copy.name;
+    if (attempt.parent_path() == series || attempt.filename() < series.filename()) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "two repositories have sent copies as {}, the last being {} and {}: pass --copy",
+        newest.host, copy.name, newest.name);
+  }
+  return newest;
 }
 
 Result<std::vector<std::string>> fetch_offsite_copy(const OffsiteRemote& remote,

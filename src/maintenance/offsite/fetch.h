@@ -8,6 +8,7 @@ namespace cellfs::maintenance {
 struct OffsiteCopy {
   std::string name;  // HOST/SERIES/ATTEMPT
   std::string host;
+  std::string cell_id;  // Of the series' last attempt. Empty if 0.7.0 made that.
   int64_t time_ns = 0;
   uint64_t sent_bytes = 0;
   uint64_t series_bytes = 0;  // Up to this copy.
@@ -15,6 +16,10 @@ struct OffsiteCopy {
 
 // The complete ones, by host and then oldest first.
 Result<std::vector<OffsiteCopy>> list_offsite_copies(const OffsiteRemote& remote);
+
+// The last of `copies`, which are a part of that list. Fails unless one repository after another
+// wrote them all, because the newest of another cell or of a rehearsal would pass for this cell's.
+Result<OffsiteCopy> choose_newest_copy(const std::vector<OffsiteCopy>& copies);
 
 // `repository` must be empty or missing, or hold an interrupted fetch, which this continues. It
 // becomes a repository only at the end. With `accepts_loss`, packs that cannot be downloaded are

@@ -18,6 +18,9 @@ inline constexpr char kCompletionFile[] = "complete";
 inline constexpr int kManifestVersion = 1;
 // A directory's name starts with the attempt's number, so that their order depends on no clock.
 inline constexpr int kAttemptNumberDigits = 8;
+// Up to 0.7.0, the name ended before the cell's ID.
+inline constexpr size_t kCellIdOffset =
+    std::string_view("NNNNNNNN-YYYYMMDDTHHMMSSZ-RRRRRRRR-").size();
 
 struct OffsitePack {
   std::string attempt;

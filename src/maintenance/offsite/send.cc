@@ -72,8 +72,21 @@ uint64_t compute_digest(const pb::DumpEntry& dump) {
   return compute_checksum(as_bytes(fields));
 }
 
+// Two cells can have the same name, and the location database's ID changes with a restore.
+Result<std::string> make_cell_id(const CellConfig& cell) {
+  constexpr size_t kMaxNameBytes = 40;
+  TRY_ASSIGN(const std::string authority, read_file(cell.certificate_authority_file));
+  std::string name = cell.name.substr(0, kMaxNameBytes);
+  std::ranges::replace_if(
+      name,
+      [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '.' && byte != '-'; },
+      '_');
+  return fmt::format("{}-{:08x}", name, static_cast<uint32_t>(compute_checksum(authority)));
+}
+
 // It sorts after every attempt of `host` that the remote has.
-Result<std::string> make_attempt_name(const OffsiteRemote& remote, const std::string& host) {
+Result<std::string> make_attempt_name(const OffsiteRemote& remote, const std::string& cell_id,
+                                      const std::string& host) {
   constexpr uint32_t kMaxAttemptNumber = 99'999'999;
   TRY_ASSIGN(const FileSizes sizes, remote.list_files(host));
   uint32_t last_number = 0;
@@ -83,9 +96,9 @@ Result<std::string> make_attempt_name(const OffsiteRemote& remote, const std::st
     std::from_chars(name.data(), name.data() + name.size(), number);
     last_number = std::clamp(number, last_number, kMaxAttemptNumber - 1);
   }
-  return fmt::format("{:0{}}-{:%Y%m%dT%H%M%S}Z-{:08x}", last_number + 1, kAttemptNumberDigits,
+  return fmt::format("{:0{}}-{:%Y%m%dT%H%M%S}Z-{:08x}-{}", last_number + 1, kAttemptNumberDigits,
                      fmt::gmtime(Duration(get_wall_time_ns()) / 1s),
-                     static_cast<uint32_t>(generate_random_id()));
+                     static_cast<uint32_t>(generate_random_id()), cell_id);
 }
 
 class OffsiteSender {
@@ -95,9 +108,10 @@ class OffsiteSender {
   OffsiteSender(const OffsiteSender&) = delete;
   ~OffsiteSender() { remove_staging(); }
 
-  Result<> choose_series(const std::string& host, Duration full_copy_period) {
+  Result<> choose_series(const std::string& cell_id, const std::string& host,
+                         Duration full_copy_period) {
     remove_staging();
-    TRY_ASSIGN(attempt_, make_attempt_name(remote_, host));
+    TRY_ASSIGN(attempt_, make_attempt_name(remote_, cell_id, host));
     series_ = load_state<Series>(directory_ / kSeriesFile);
     contents_ = load_state<Contents>(directory_ / kContentsFile);
     // The age is negative if the clock was ahead at the start.
@@ -257,7 +271,9 @@ class OffsiteSender {
 }  // namespace
 
 Result<OffsiteSendReport> send_offsite_copy(const Path& repository, const OffsiteConfig& config,
-                                            const std::string& host, Duration lock_timeout) {
+                                            const CellConfig& cell, const std::string& host,
+                                            Duration lock_timeout) {
+  TRY_ASSIGN(const std::string cell_id, make_cell_id(cell));
   TRY_ASSIGN(OffsiteRemote remote, OffsiteRemote::open(config));
   // Otherwise the lock file would land on the mount point of a disk that is not mounted.
   if (!fs::exists(repository / "packs"))
@@ -266,7 +282,7 @@ Result<OffsiteSendReport> send_offsite_copy(const Path& repository, const Offsit
   TRY(inherit_owner(lock_file));
   TRY(wait_for_lock(lock_file, LOCK_EX, lock_timeout));
   OffsiteSender sender(repository, std::move(remote));
-  TRY(sender.choose_series(host, config.full_copy_period));
+  TRY(sender.choose_series(cell_id, host, config.full_copy_period));
   TRY(sender.stage_packs(lock_timeout));
   TRY(sender.upload_packs());
   return sender.complete_copy();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cell_config.h"
 #include "base/nightly_config.h"
 
 namespace cellfs::maintenance {
@@ -14,6 +15,7 @@ struct OffsiteSendReport {
 // Sends the packs with dumps that the current series lacks. A pack that pruning has only merged or
 // compacted has none. It holds the repository's lock only while it selects them. Blocks.
 Result<OffsiteSendReport> send_offsite_copy(const Path& repository, const OffsiteConfig& config,
-                                            const std::string& host, Duration lock_timeout);
+                                            const CellConfig& cell, const std::string& host,
+                                            Duration lock_timeout);
 
 }  // namespace cellfs::maintenance
