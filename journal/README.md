@@ -178,6 +178,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Homes in the cell](homes.md)
 - [Sharing one directory and nothing else](traverse-right.md)
 - [A share is one entry that applies to a tree](shares.md)
+- [What a share hides of the rest of its volume](what-a-share-hides.md)
 - [What an owner can do in a volume](owner-control.md)
 - [Input that could be misread](ambiguous-input.md)
 - [Following an LDAP directory](user-sync.md)

@@ -13,8 +13,8 @@ Most findings are in two features that are each right alone: a restore into a sh
 | [`unshare` of a public directory cut off the shares made after it](bugs/unshare-ends-later-shares.md) | Fixed |
 | [After the clock stepped back, hourly snapshots replaced earlier ones](bugs/hourly-label-after-clock-step.md) | Fixed |
 | Whoever had a share, even `system:anyuser`, could list the names that the owner had given to snapshots | Fixed. They see `snapshot@NUMBER`. Hiding these snapshots would have kept a colleague from restoring from them |
-| A restore into a directory that was created in place of a private one opens the old files | Open. The server selects what stays private, and does not know the target |
-| A colleague sees the volume's totals and quota, and the attributes of the directories above the share | Open. `df` and a writer's quota errors need the totals |
+| A restore into a directory that was created in place of a private one opens the old files | [Fixed in 0.8.0](bugs/file-restore-into-recreated-directory.md) |
+| A colleague sees the volume's totals and quota, and the attributes of the directories above the share | [Fixed in 0.8.0](what-a-share-hides.md) |
 
 Three smaller things were left as they are. `token issue --output DIRECTORY` fails only after it has issued the token, which `token revoke` removes.
 `file restore` of a directory takes the newest snapshot that has the directory, and so restores nothing if that is younger than the deletion.

@@ -77,13 +77,16 @@ class RestoreFile : public FileCommand {
   Task<Result<>> restore_version(FileContext& context, const FileHistory& history,
                                  const FileVersion& version, SnapshotRestorer& restorer) const {
     client::EntryAddress target{history.get_directory(), ""};
+    bool is_merge = !new_path_;
     if (new_path_) {
       CO_TRY_ASSIGN(target, co_await context.resolve_entry(*new_path_));
     }
     for (size_t index = 0; !new_path_ && index < history.get_names().size(); ++index) {
       if (index > 0) {
-        CO_TRY_ASSIGN(target.directory,
-                      co_await restorer.restore_parent(version.statuses[index - 1], target));
+        CO_TRY_ASSIGN(const auto parent, co_await restorer.restore_parent(
+                                             version.statuses[index - 1], target, is_merge));
+        target.directory = parent.address;
+        is_merge = !parent.is_new;
       }
       target.name = history.get_names()[index];
     }
@@ -93,7 +96,7 @@ class RestoreFile : public FileCommand {
     }
     CO_TRY(co_await check_unreserved(context.client, target, context.options));
     co_return co_await restorer.restore_tree(version.get_status(), target,
-                                             new_path_.value_or(path_));
+                                             new_path_.value_or(path_), is_merge);
   }
 
   std::string path_;

@@ -120,6 +120,11 @@ class ShowQuota : public FileCommand {
                    {"quota_bytes", describe_limit(info.settings().quota_bytes())},
                    {"file_count", info.file_count()},
                    {"quota_files", describe_limit(get_file_quota(info.settings()))}};
+    if (info.is_usage_hidden()) {
+      for (const char* key : {"used_bytes", "quota_bytes", "file_count", "quota_files"})
+        result[key] = nullptr;
+      fmt::print(stderr, "only those who can list the top of {} see its quota and totals\n", name);
+    }
     if (!is_summary_ && status->attributes.type() == pb::FILE_TYPE_DIRECTORY) {
       UsageMeter meter(is_limited_by_files(info));
       CO_TRY_ASSIGN(result["largest_directories"],

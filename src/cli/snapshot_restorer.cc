@@ -98,17 +98,18 @@ Task<Result<>> SnapshotRestorer::send_mutation(client::View view, Method::Reques
   co_return {};
 }
 
-Task<Result<InodeAddress>> SnapshotRestorer::restore_parent(Status source,
-                                                            client::EntryAddress target) {
-  std::vector<Item> items = {{std::move(source), std::move(target), {}}};
+Task<Result<SnapshotRestorer::Parent>> SnapshotRestorer::restore_parent(Status source,
+                                                                        client::EntryAddress target,
+                                                                        bool is_merge) {
+  std::vector<Item> items = {{std::move(source), std::move(target), {}, is_merge}};
   CO_TRY(co_await keep_private_modes(items));
-  CO_TRY_ASSIGN(const auto created, co_await create_directory(items.front()));
-  co_return created.first;
+  co_return co_await create_directory(items.front());
 }
 
-Task<Result<>> SnapshotRestorer::restore_tree(Status source, client::EntryAddress target,
-                                              Path path) {
-  CO_TRY(co_await restore_items({{std::move(source), std::move(target), std::move(path)}}));
+Task<Result<>> SnapshotRestorer::restore_tree(Status source, client::EntryAddress target, Path path,
+                                              bool is_merge) {
+  CO_TRY(
+      co_await restore_items({{std::move(source), std::move(target), std::move(path), is_merge}}));
   while (!pending_directories_.empty()) {
     const std::vector<Item> level = std::exchange(pending_directories_, {});
     CO_TRY(co_await client::run_until_error(
@@ -127,7 +128,9 @@ Task<Result<>> SnapshotRestorer::restore_entries(Item directory) {
       items.push_back({source,
                        {directory.target.directory, entry.name()},
                        directory.path / entry.name(),
-                       directory.is_in_new_directory});
+                       directory.is_merge,
+                       directory.is_in_new_directory,
+                       directory.needs_private_mode});
     }
     return restore_items(std::move(items));
   };
@@ -150,7 +153,11 @@ Task<Result<>> SnapshotRestorer::restore_items(std::vector<Item> items) {
 
 Task<Result<>> SnapshotRestorer::keep_private_modes(std::vector<Item>& items) {
   const client::View view = items.front().source.view;
+  const InodeAddress& target = items.front().target.directory;
   pb::SelectPrivateInodes::Request request;
+  if (target.view.volume == view.volume)
+    request.set_target_directory(std::to_underlying(target.inode));
+  request.set_is_merge(items.front().is_merge);
   for (const Item& item : items) {
     if (item.source.attributes.inode() != 0) request.add_inodes(item.source.attributes.inode());
   }
@@ -161,7 +168,7 @@ Task<Result<>> SnapshotRestorer::keep_private_modes(std::vector<Item>& items) {
   const std::set<uint64_t> private_inodes(reply->inodes().begin(), reply->inodes().end());
   for (Item& item : items) {
     pb::Attributes& attributes = item.source.attributes;
-    if (private_inodes.contains(attributes.inode()))
+    if (item.needs_private_mode || private_inodes.contains(attributes.inode()))
       attributes.set_mode(attributes.mode() & S_IRWXU);
   }
   co_return {};
@@ -175,7 +182,15 @@ Task<Result<>> SnapshotRestorer::restore_item(Item item) {
   } else if (type != pb::FILE_TYPE_DIRECTORY) {
     result = co_await restore_file(item);
   } else if (const auto created = co_await create_directory(item)) {
-    pending_directories_.push_back({item.source, {created->first, ""}, item.path, created->second});
+    const bool is_exposed = !created->is_new && !created->is_private &&
+                            created->address.view.volume != item.source.view.volume &&
+                            auth::is_private_directory(item.source.attributes);
+    pending_directories_.push_back({.source = item.source,
+                                    .target = {created->address, ""},
+                                    .path = item.path,
+                                    .is_merge = !created->is_new,
+                                    .is_in_new_directory = created->is_new,
+                                    .needs_private_mode = is_exposed});
   } else {
     result = std::unexpected(created.error());
   }
@@ -184,8 +199,8 @@ Task<Result<>> SnapshotRestorer::restore_item(Item item) {
   co_return {};
 }
 
-Task<Result<std::pair<InodeAddress, bool>>> SnapshotRestorer::create_directory(const Item& item) {
-  if (item.target.name.empty()) co_return std::pair(item.target.directory, false);
+Task<Result<SnapshotRestorer::Parent>> SnapshotRestorer::create_directory(const Item& item) {
+  if (item.target.name.empty()) co_return Parent{item.target.directory};
   const client::View view = item.target.directory.view;
   CO_TRY_ASSIGN(const auto acl,
                 co_await find_restricted_acl(context_, item.source, item.target.directory));
@@ -198,7 +213,9 @@ Task<Result<std::pair<InodeAddress, bool>>> SnapshotRestorer::create_directory(c
   const InodeAddress directory{view, InodeId{reply.child().attributes().inode()}};
   if (reply.child().attributes().type() != pb::FILE_TYPE_DIRECTORY)
     co_return make_error(ErrorCode::kExists, "exists, and is no directory of this volume");
-  if (reply.is_existing()) co_return std::pair(directory, false);
+  if (reply.is_existing())
+    co_return Parent{directory, /*is_new=*/false,
+                     auth::is_private_directory(reply.child().attributes())};
   ++outcome_.file_count;
   if (acl && (reply.child().rights() & auth::kAdministerRight) != 0) {
     CO_TRY(co_await write_acl(context_, {directory, item.path}, *acl, /*replaces_all=*/true));
@@ -208,7 +225,7 @@ Task<Result<std::pair<InodeAddress, bool>>> SnapshotRestorer::create_directory(c
     CO_TRY(co_await send_mutation<pb::SetAttributes>(view, opening));
   }
   CO_TRY(co_await copy_extended_attributes(item.source, directory));
-  co_return std::pair(directory, true);
+  co_return Parent{directory, /*is_new=*/true};
 }
 
 Task<Result<>> SnapshotRestorer::restore_file(Item item) {

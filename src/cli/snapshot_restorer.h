@@ -17,14 +17,23 @@ class SnapshotRestorer {
     std::map<Path, std::string> omissions;  // With the reason.
   };
 
+  // A directory that gets restored entries.
+  struct Parent {
+    client::InodeAddress address;
+    bool is_new = false;      // This restore has created it.
+    bool is_private = false;  // By its own mode.
+  };
+
   SnapshotRestorer(FileContext& context, bool overwrites)
       : context_(context), overwrites_(overwrites) {}
 
   // Restores `source`, without its entries, as a directory that a later call can fill.
-  Task<Result<client::InodeAddress>> restore_parent(client::Status source,
-                                                    client::EntryAddress target);
+  // `is_merge` is as in pb::SelectPrivateInodes.
+  Task<Result<Parent>> restore_parent(client::Status source, client::EntryAddress target,
+                                      bool is_merge);
   // An empty `target.name` merges a directory into `target.directory`. `path` is for messages.
-  Task<Result<>> restore_tree(client::Status source, client::EntryAddress target, Path path);
+  Task<Result<>> restore_tree(client::Status source, client::EntryAddress target, Path path,
+                              bool is_merge);
 
   const Outcome& get_outcome() const { return outcome_; }
 
@@ -33,17 +42,19 @@ class SnapshotRestorer {
     client::Status source;
     client::EntryAddress target;
     Path path;
+    bool is_merge = false;
     bool is_in_new_directory = false;
+    // A private ancestor was merged with an open directory that its server cannot examine.
+    bool needs_private_mode = false;
   };
 
-  // Those that were closed, or moved to a more restricted directory, since the snapshot get a
-  // private mode.
+  // Those that have been closed since the snapshot, or were last in a more restricted directory
+  // than their common target, get a private mode.
   Task<Result<>> keep_private_modes(std::vector<Item>& items);
   Task<Result<>> restore_items(std::vector<Item> items);
   Task<Result<>> restore_item(Item item);
   Task<Result<>> restore_entries(Item item);
-  // Returns the directory, and whether it is new.
-  Task<Result<std::pair<client::InodeAddress, bool>>> create_directory(const Item& item);
+  Task<Result<Parent>> create_directory(const Item& item);
   Task<Result<>> restore_file(Item item);
   Task<Result<>> write_file(const Item& item, const std::optional<client::Status>& replaced);
   Task<Result<>> copy_data(const client::Status& source, client::InodeAddress target);

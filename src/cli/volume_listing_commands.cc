@@ -60,6 +60,10 @@ Json describe_entry(const pb::VolumeEntry& entry) {
           {"release", entry.release()}};
 }
 
+Json describe_quota(const pb::VolumeEntry& entry, uint64_t quota) {
+  return entry.is_quota_hidden() ? Json() : Json(quota);
+}
+
 class ShowVolume : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_, "The volume");
@@ -96,8 +100,8 @@ class ShowVolume : public CellCommand {
     result["owner"] = names.back();
     names.pop_back();
     result["maintainers"] = names;
-    result["quota_bytes"] = entry.settings().quota_bytes();
-    result["quota_files"] = get_file_quota(entry.settings());
+    result["quota_bytes"] = describe_quota(entry, entry.settings().quota_bytes());
+    result["quota_files"] = describe_quota(entry, get_file_quota(entry.settings()));
     result["used_bytes"] = local ? Json(local->used_bytes()) : Json();
     result["file_count"] = local ? Json(local->file_count()) : Json();
     result["job"] = entry.has_job() ? Json(entry.job().id()) : Json();
@@ -171,9 +175,9 @@ class UsageColumns {
       rows[index].update(
           {{"owner", names[index]},
            {"used_bytes", is_known ? Json(local->second.used_bytes()) : Json()},
-           {"quota_bytes", entry.settings().quota_bytes()},
+           {"quota_bytes", describe_quota(entry, entry.settings().quota_bytes())},
            {"file_count", is_known ? Json(local->second.file_count()) : Json()},
-           {"quota_files", get_file_quota(entry.settings())},
+           {"quota_files", describe_quota(entry, get_file_quota(entry.settings()))},
            {"last_use",
             is_known && use_time_ns != 0 ? Json(format_wall_time(use_time_ns)) : Json()}});
     }

@@ -616,7 +616,12 @@ Task<Result<typename Method::Reply>> Client::read(View view, Method::Request req
     store_status(*state_, *volume, origin, reply.status());
   } else if constexpr (std::is_same_v<Method, pb::GetVolumeInfo>) {
     const uint64_t quota = reply.settings().quota_bytes();
-    volume->available_bytes = quota == 0 ? UINT64_MAX : quota - std::min(quota, reply.used_bytes());
+    if (reply.has_available_bytes()) {
+      volume->available_bytes = reply.available_bytes();
+    } else if (!reply.is_usage_hidden()) {
+      volume->available_bytes =
+          quota == 0 ? UINT64_MAX : quota - std::min(quota, reply.used_bytes());
+    }
   }
   co_return reply;
 }

@@ -70,7 +70,12 @@ Task<Result<>> reserve_mapping_quota(OpenState& file, ByteRange pages,
 
   CO_TRY_ASSIGN(const bool needs_quota, co_await has_hole(file, pages, options));
   if (!needs_quota) co_return {};
-  CO_TRY(co_await mount.client->read<pb::GetVolumeInfo>(file.node->view, {}, options));
+  pb::GetVolumeInfo::Request request;
+  request.set_written_inode(std::to_underlying(file.node->inode));
+  CO_TRY_ASSIGN(const auto info,
+                co_await mount.client->read<pb::GetVolumeInfo>(file.node->view, request, options));
+  // A caller who has lost the right to write can still read the hole.
+  if (info.is_usage_hidden() && !info.has_available_bytes()) co_return {};
   if (get_available_bytes() == 0) {
     if (pages.end - pages.start <= get_page_size())
       log_warning("cannot map a hole of {:?}: the volume's quota is exhausted", file.node->name);

@@ -49,11 +49,12 @@ def test_deleted_file_returns_without_a_majority(start_cell, start_mount):
     name = write_and_await_snapshot(cell, "user.ada:/paper/text", b"today")
     (home / "paper/text").unlink()
     assert (home / "OldFiles" / name / "paper/text").read_bytes() == b"today"
-    assert ben.run_json("file", "versions", "user.ada:/paper/text")[0]["snapshot"] == name
+    version = ben.run_json("file", "versions", "user.ada:/paper/text")[0]
+    assert version["size"] == len(b"today")
     ada.run("volume", "delete-snapshot", "user.ada", name, status=1)
     ada.run("acl", "set", "user.ada:/paper", "ben", "none")
-    ben.run("file", "restore", "user.ada:/paper/text", "user.ben:/text", "--snapshot", name,
-            status=1)
+    ben.run("file", "restore", "user.ada:/paper/text", "user.ben:/text", "--snapshot",
+            version["snapshot"], status=1)
     ada.run("file", "restore", home / "paper/text")
     assert (home / "paper/text").read_bytes() == b"today"
     assert not can_read(ben, "user.ada:/paper/text")

@@ -11,7 +11,6 @@ import pytest
 
 from support.cell import wait_until
 from support.colleagues import can_read, create_colleagues, list_acl
-from support.known_issues import check_known_issue
 from support.mount import run_program
 from support.volumes import list_snapshot_names
 
@@ -275,16 +274,81 @@ def test_restore_of_a_symlink_leaves_its_target_alone(users, home):
     assert (home / "first/text").read_text() == "old"
 
 
-@pytest.mark.known_issue("a restore merges into a directory whatever its predecessor's access was")
-def test_restore_into_a_recreated_directory_reopens_nothing(users, home):
+@pytest.mark.parametrize("restored_path", ["", "keys/old", "keys/old/key"])
+@pytest.mark.parametrize("restriction", ["mode", "barrier", "drop box", "move"])
+def test_restore_into_a_recreated_directory_reopens_nothing(users, home, restriction,
+                                                            restored_path):
     ada, ben = users
-    ada.write_file("user.ada:/paper/keys/key", b"text")
+    paper = home / "paper"
+    for name in "keys/key", "keys/old/key", "notes/text":
+        ada.write_file(f"user.ada:/paper/{name}", b"text")
+    if restriction == "mode":
+        (paper / "keys").chmod(0o700)
+    if restriction == "drop box":
+        ada.run("acl", "set", paper / "keys", "ben", "li")
+    ada.run("share", paper, "ben", "read")
+    if restriction == "barrier":
+        ada.run("unshare", paper / "keys", "ben")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    if restriction == "move":
+        (paper / "keys").rename(home / "keys")
+    else:
+        shutil.rmtree(paper / "keys")
+    shutil.rmtree(paper / "notes")
+    for name in "keys", "keys/old", "notes":
+        (paper / name).mkdir()
+    ada.run("file", "restore", paper / restored_path, "--snapshot", "old")
+    assert (paper / "keys/old/key").read_text() == "text"
+    readable_names = [name for name in ("keys/key", "keys/old/key", "notes/text")
+                      if can_read(ben, f"user.ada:/paper/{name}")]
+    assert readable_names == ([] if restored_path else ["notes/text"])
+
+
+@pytest.mark.parametrize("was_shared", [False, True])
+def test_restore_into_a_recreated_share_opens_only_what_was_shared(users, home, was_shared):
+    ada, ben = users
+    names = ["text", "figures/plot", "figures/salary"]
+    for name in names:
+        ada.write_file(f"user.ada:/paper/{name}", b"text")
+    if was_shared:
+        ada.run("share", home / "paper", "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    (home / "paper/figures/salary").rename(home / "salary")
+    shutil.rmtree(home / "paper")
+    (home / "paper").mkdir()
+    ada.run("share", home / "paper", "ben", "read")
+    ada.run("file", "restore", home / "paper")
+    assert [(home / "paper" / name).read_text() for name in names] == ["text"] * 3
+    assert [name for name in names if can_read(ben, f"user.ada:/paper/{name}")] == (
+        names[:2] if was_shared else [])
+
+
+@pytest.mark.parametrize("volume", ["user.ada", "project"])
+def test_restore_by_an_administrator_to_a_new_path_reopens_nothing(cell, users, home, volume):
+    ada, ben = users
+    cell.run("volume", "create", "project", "--owner", "ada")
+    for name in "keys/key", "withdrawn", "text":
+        ada.write_file(f"user.ada:/paper/{name}", b"text")
     (home / "paper/keys").chmod(0o700)
     ada.run("share", home / "paper", "ben", "read")
     ada.run("volume", "snapshot", "user.ada", "old")
+    (home / "paper/withdrawn").chmod(0o600)
+    ada.write_file(f"{volume}:/copy/keys/new", b"text")
+    ada.run("share", f"{volume}:/copy", "ben", "read")
+    cell.run("file", "restore", "user.ada:/paper", f"{volume}:/copy")
+    assert ada.read_file(f"{volume}:/copy/keys/key") == b"text"
+    assert [name for name in ("keys/key", "withdrawn", "text")
+            if can_read(ben, f"{volume}:/copy/{name}")] == ["text"]
+
+
+def test_restored_private_tree_keeps_its_modes(users, home):
+    ada, _ = users
+    ada.write_file("user.ada:/paper/keys/script", b"text")
+    (home / "paper/keys").chmod(0o700)
+    (home / "paper/keys/script").chmod(0o755)
+    ada.run("share", home / "paper", "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "old")
     shutil.rmtree(home / "paper/keys")
-    ada.run("file", "mkdir", "user.ada:/paper/keys")
+    (home / "paper/keys").mkdir(mode=0o700)
     ada.run("file", "restore", home / "paper")
-    is_open = can_read(ben, "user.ada:/paper/keys/key")
-    with check_known_issue():
-        assert not is_open
+    assert (home / "paper/keys/script").stat().st_mode & 0o777 == 0o755

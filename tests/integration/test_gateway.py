@@ -154,6 +154,18 @@ def test_snapshots_are_previous_versions(cell, gateway, add_user, draft):
                                         f"get {version}/users/{ada}/work/text -")
 
 
+def test_colleague_gets_previous_versions_of_a_share(cell, gateway, add_user, draft):
+    ada, ben = add_user(), add_user()
+    gateway.run_client(ada, ada, f"mkdir paper; put {draft} paper/text")
+    cell.run("share", f"user.{ada}:/paper", ben, "read", token_file=issue_token(cell, ada))
+    for number, path in enumerate(["diary", "letter", "paper/text"]):
+        cell.run("volume", "snapshot", f"user.{ada}", f"before-{number}")
+        cell.write_file(f"user.{ada}:/{path}", b"second draft")
+    path = f"users/{ada}/paper/text"
+    [version] = set(re.findall(r"@GMT-[\d.-]+", gateway.run_client(ben, "cell", f"allinfo {path}")))
+    assert "first draft" in gateway.run_client(ben, "cell", f"get {version}/{path} -")
+
+
 def test_user_with_a_role_is_refused(cell, gateway, add_user, draft):
     ada = add_user()
     cell.run("group", "create", f"{ada}.staff")

@@ -1,12 +1,15 @@
 """cellfs share, unshare and shares."""
 
+import errno
 import os
+import re
 
 import pytest
 
 from support.cell import wait_until
 from support.colleagues import can_read, create_colleagues, list_acl
-from support.known_issues import check_known_issue
+from support.mount import expect_errno, run_program
+from support.raw_calls import call_method
 
 PAPER = "user.ada:/work/paper"
 
@@ -228,7 +231,7 @@ def test_colleague_does_not_learn_the_names_of_snapshots(cell, users, start_moun
     ada.run("volume", "snapshot", "user.ada", "before-resignation")
     [version] = ben.run_json("file", "versions", f"{PAPER}/figures/plot")
     name = version["snapshot"]
-    assert "resignation" not in name
+    assert re.fullmatch(r"snapshot@[-\d]+T000000Z", name)  # The oldest one shows only its day.
     assert [row["name"] for row in ben.run_json("volume", "list-snapshots", "user.ada")] == [name]
     old_files = start_mount(cell, "user.ada", token_file=ben.token).path / "OldFiles"
     assert os.listdir(old_files) == [name]
@@ -237,12 +240,90 @@ def test_colleague_does_not_learn_the_names_of_snapshots(cell, users, start_moun
     assert ada.run_json("file", "versions", PAPER)[0]["snapshot"] == "before-resignation"
 
 
-@pytest.mark.known_issue("the right t on a volume's root suffices for GetVolumeInfo")
-def test_colleague_does_not_learn_the_usage_of_the_home(users):
+@pytest.mark.parametrize("access", ["read", "write"])
+def test_colleague_does_not_learn_the_usage_of_the_home(cell, users, start_mount, access):
     ada, ben, _ = users
+    ada.run("share", PAPER, "ben", access)
+    ada.run("volume", "snapshot", "user.ada", "first")
+    home = start_mount(cell, "user.ada", token_file=ben.token).path
+    view = f"header {{ view {{ volume_id: {cell.run_json('volume', 'show', 'user.ada')['id']} }} }}"
+    plot_inode = ada.run_json("file", "stat", f"{PAPER}/figures/plot")["inode"]
+
+    def describe_home():
+        info = call_method(cell, ben.token, "file-0", "GetVolumeInfo",
+                           f"{view} written_inode: {plot_inode}")
+        return [re.sub(r"header \{[^}]*\}|server_time_ns.*", "", info),
+                os.statvfs(home / "work/paper"),
+                run_program("stat", "--format=%a %u %g %h %s %b %x %y %z", home, home / "work"),
+                ben.run_json("quota", PAPER), ben.run_json("volume", "show", "user.ada"),
+                ben.run_json("volume", "list-snapshots", "user.ada"),
+                ben.run_json("file", "versions", PAPER), os.listdir(home / "OldFiles")]
+
+    before = describe_home()
+    ada.write_file("user.ada:/work/letters/reply", b"reply" * 10_000)
+    for path in "work/applications", "applications":
+        ada.run("file", "mkdir", f"user.ada:/{path}")
+    ada.run("volume", "snapshot", "user.ada", "second")
+    cell.run("volume", "set", "user.ada", "--quota", "2G")
+    assert describe_home() == before
+    assert ben.run_json("quota", PAPER)["quota_bytes"] is None
+    assert ben.run_json("volume", "show", "user.ada")["quota_bytes"] is None
+    assert ada.run_json("volume", "show", "user.ada")["quota_bytes"] == 2 << 30
+    assert call_method(cell, ben.token, "location-0", "ListVolumes").count("quota_bytes") == 1
+
+
+def test_colleague_sees_the_snapshots_in_which_the_share_changed(cell, users, tmp_path):
+    ada, ben, _ = users
+    ada.run("volume", "snapshot", "user.ada", "unshared")
     ada.run("share", PAPER, "ben", "read")
-    before = ben.run("quota", "--summary", "--json", PAPER, status=None).stdout
-    ada.write_file("user.ada:/work/letters/reply", b"reply")
-    after = ben.run("quota", "--summary", "--json", PAPER, status=None).stdout
-    with check_known_issue():
-        assert after == before
+    ada.run("volume", "snapshot", "user.ada", "shared")
+    # More changes than the server compares in one step, with a lower inode number than `late`.
+    (tmp_path / "mail").mkdir()
+    for number in range(1200):
+        (tmp_path / "mail" / str(number)).touch()
+    ada.run("file", "put", tmp_path / "mail", "user.ada:/mail")
+    ada.write_file(f"{PAPER}/figures/late", b"late")
+    ada.run("volume", "snapshot", "user.ada", "changed")
+    ada.write_file("user.ada:/diary", b"more")
+    cell.run("volume", "snapshot", "user.ada", "term-end")
+    ids = {row["name"]: row["id"] for row in ada.run_json("volume", "list-snapshots", "user.ada")}
+    rows = ben.run_json("volume", "list-snapshots", "user.ada")
+    assert [row["id"] for row in rows] == [ids["shared"], ids["changed"], ids["changed"]]
+    assert rows[-1]["name"] == "term-end"
+    assert len(ben.run_json("file", "versions", PAPER)) == 2
+
+    changes = call_method(
+        cell, ben.token, "file-0", "ListChanges", f"base_number: {ids['shared']} header {{ view {{ "
+        f"volume_id: {cell.run_json('volume', 'show', 'user.ada')['id']} "
+        f"kind: VIEW_KIND_SNAPSHOT number: {ids['changed']} }} }}")
+    assert changes.count("inodes:") == 2  # `figures`, and the end of the page.
+
+
+def test_ordinary_programs_work_for_a_colleague(cell, users, start_mount, tmp_path):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "write")
+    home = start_mount(cell, token_file=ben.token).path / "users/ada"
+    run_program("bash", "-euc", f"""
+        cd {home}/work/paper
+        df . && df -i . && ls -laR . && du -s . && find . -type f && test "$(pwd -P)" = "$PWD"
+        cp -a figures copy && cp -a . {tmp_path}/paper && mv copy moved && rm -r moved
+        cd {home} && cp --parents work/paper/figures/plot {tmp_path}""")
+    assert os.statvfs(home / "work/paper").f_bavail > 0
+
+    # The directories above look unchanged, but their names must not stay cached.
+    ada.run("file", "mv", PAPER, "user.ada:/work/submitted")
+    assert not (home / "work/paper").exists()
+    assert is_readable(home / "work/submitted/figures/plot")
+
+
+def test_colleague_gets_the_quota_error_from_write(cell, users, start_mount):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "write")
+    cell.run("volume", "set", "user.ada", "--quota", "1M")
+    path = start_mount(cell, "user.ada", token_file=ben.token).path / "work/paper/figures/plot"
+    with open(path, "r+b", buffering=0) as file:
+        with expect_errno(errno.EDQUOT):
+            for _ in range(20):
+                file.write(bytes(1 << 16))
+    message = ben.run("file", "put", "-", f"{PAPER}/large", stdin=bytes(1 << 20), status=1).stderr
+    assert b"the volume's quota is exhausted" in message

@@ -64,6 +64,10 @@ bool is_path_subset(const volume::AclPath& path, const volume::AclPath& other_pa
 Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, InodeId other) {
   TRY_ASSIGN(volume::AclPath path, source.get_acl_path(directory));
   TRY_ASSIGN(const volume::AclPath other_path, source.get_acl_path(other));
+  return is_file_access_subset(std::move(path), other_path);
+}
+
+bool is_file_access_subset(volume::AclPath path, const volume::AclPath& other_path) {
   // Who can only pass through a directory, on the way to a share, sees none of its files.
   auth::AclEntries& acl = path.front().acl;
   acl.erase(std::ranges::remove(acl, true,
@@ -125,8 +129,18 @@ Result<> AccessChecker::require_volume_owner() {
                     identity_.name);
 }
 
+Result<bool> AccessChecker::may_inspect_volume() {
+  if (is_volume_owner() || get_role_rights(identity_) != 0 || identity_.has_role(pb::ROLE_OPERATOR))
+    return true;
+  TRY_ASSIGN(const Rights rights,
+             (live_ != nullptr ? live_ : this)->get_directory_rights(kRootInode));
+  return (rights & auth::kLookupRight) != 0;
+}
+
 Error AccessChecker::redact_error(Error error) {
   if (error.code == ErrorCode::kWouldBlock) return error;
+  if (error.code == ErrorCode::kQuotaExceeded && !may_inspect_volume().value_or(false))
+    error.message = "the volume's quota is exhausted";
   const Result<> access = require_volume_access();
   return access ? error : access.error();
 }

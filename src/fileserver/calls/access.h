@@ -1,9 +1,14 @@
 // The access rules of docs/user/access.md.
 #pragma once
 
+#include "base/limits.h"
 #include "volume/acl_path.h"
 
 namespace cellfs::fileserver {
+
+// The most of the quota's remainder that a writer learns without may_inspect_volume. It is twice
+// what a mount buffers.
+inline constexpr uint64_t kMaxRevealedAvailableBytes = 256 * kMiB;
 
 // One state of a volume: a reader or a transaction.
 class InodeSource {
@@ -33,7 +38,11 @@ class AccessChecker {
   Result<auth::Rights> require_visibility(const volume::Inode& inode);
   Result<> require_volume_access();
   Result<> require_volume_owner();
-  // Replaces `error` for a caller without any access, to whom it would reveal which inodes exist.
+  // Whether the caller may learn what concerns the whole volume: its quota, totals and activity.
+  // Passing through the root, on the way to a share, does not suffice.
+  Result<bool> may_inspect_volume();
+  // Replaces `error` for a caller without any access, to whom it would reveal which inodes exist,
+  // and keeps the quota from one who may not inspect the volume.
   Error redact_error(Error error);
 
   // Checks that the caller may give `inode` a name in `directory`, which may widen access to it.
@@ -72,6 +81,7 @@ class AccessChecker {
 
 // Whether a file certainly gives nobody more access in `directory` than in `other`.
 Result<bool> is_file_access_subset(InodeSource& source, InodeId directory, InodeId other);
+bool is_file_access_subset(volume::AclPath path, const volume::AclPath& other_path);
 
 using volume::get_inode_id;
 using volume::is_directory;

@@ -1,4 +1,6 @@
 // Reads that tell how access has changed since a snapshot.
+#include <ranges>
+
 #include "auth/acl_operations.h"
 #include "auth/shares.h"
 #include "fileserver/calls/access_history.h"
@@ -13,27 +15,45 @@ bool is_private(const pb::Attributes& attributes) {
   return auth::is_private_file(attributes) || auth::is_private_directory(attributes);
 }
 
-// Finds the inodes of a snapshot whose copy, at its former path, would give access that has ended.
+// Finds the inodes of a snapshot whose copy would give access that has ended, or never existed.
 class RestrictionFinder {
  public:
   explicit RestrictionFinder(ReadContext& context)
       : context_(context), live_(*context.view.copy, context.mode, volume::kLiveView) {}
 
+  // Ignores a directory that is closed to the caller, who can restore nothing there.
+  Result<> set_target(InodeId directory, bool is_merge) {
+    TRY_ASSIGN(const volume::InodePtr inode, find_inode(live_.get_reader(), directory));
+    if (!inode || !is_directory(*inode)) return {};
+    TRY_ASSIGN(const auth::Rights rights,
+               AccessChecker(context_.call.get_identity(), live_).get_rights(*inode));
+    if ((rights & auth::kLookupRight) == 0) return {};
+    target_ = directory;
+    is_merge_ = is_merge;
+    return {};
+  }
+
   Result<bool> is_restricted(InodeId inode) {
     TRY_ASSIGN(const volume::InodePtr former, find_inode(context_.get_reader(), inode));
     if (!former) return false;
+    TRY_ASSIGN(const auth::Rights rights, context_.access.get_rights(*former));
+    if (rights == 0) return false;
     TRY_ASSIGN(const AccessChange last, find_last_state(inode));
     const pb::Attributes& attributes = last.attributes ? *last.attributes : former->attributes();
-    if (is_private(attributes)) return context_.access.is_owner(attributes);
-    if (!context_.access.is_owner(attributes) && !context_.access.is_volume_owner()) return false;
-    const bool is_moved = InodeId{attributes.parent()} != get_parent(*former);
+    if (is_private(attributes)) return true;
+    if (inode == kRootInode) return false;
+    const InodeId last_parent{attributes.parent()};
+    const bool is_moved =
+        last_parent != get_parent(*former) || (is_merge_ && last_parent != target_);
     const bool is_closed = last.may_be_dropped || (last.acl && adds_denial(*former, *last.acl));
     if (!is_moved && !is_closed) return false;
 
-    TRY_ASSIGN(const InodeId target, find_existing_ancestor(*former));
-    TRY_ASSIGN(const bool admits_others, admits_other_principal(target));
-    if (!admits_others || is_closed) return admits_others;
-    return is_more_open(target, InodeId{attributes.parent()});
+    TRY_ASSIGN(const InodeId target, target_ ? *target_ : find_existing_ancestor(*former));
+    TRY_ASSIGN(const volume::AclPath path, live_.get_acl_path(target));
+    if (!admits_other_principal(path)) return false;
+    if (is_closed) return true;
+    TRY_ASSIGN(const auto last_path, find_last_path(last_parent));
+    return !last_path || !is_file_access_subset(path, *last_path);
   }
 
  private:
@@ -71,35 +91,51 @@ class RestrictionFinder {
     return directory;
   }
 
-  Result<bool> admits_other_principal(InodeId directory) {
-    TRY_ASSIGN(const volume::AclPath path, live_.get_acl_path(directory));
-    return std::ranges::any_of(path.front().acl, [this](const auth::AclEntry& entry) {
-      return !entry.is_negative && (entry.rights & auth::kReadRight) != 0 &&
-             entry.principal != context_.call.get_identity().user &&
-             entry.principal != auth::kAdministratorsGroup;
-    });
+  bool admits_other_principal(const volume::AclPath& path) const {
+    const auto admits_one_user = [](const volume::DirectoryAccess& access) {
+      return access.is_private && access.owner > PrincipalId{} && !access.is_root &&
+             !access.is_submission;
+    };
+    return std::ranges::none_of(path, admits_one_user) &&
+           std::ranges::any_of(path.front().acl, [this](const auth::AclEntry& entry) {
+             return !entry.is_negative && (entry.rights & auth::kReadRight) != 0 &&
+                    entry.principal != context_.call.get_identity().user &&
+                    entry.principal != auth::kAdministratorsGroup;
+           });
   }
 
-  // Whether `target` may give more access than `last_parent` does, or did until its removal.
-  Result<bool> is_more_open(InodeId target, InodeId last_parent) {
-    for (size_t depth = 0; depth < volume::kMaxDirectoryDepth; ++depth) {
-      TRY_ASSIGN(const volume::InodePtr current, find_inode(live_.get_reader(), last_parent));
-      if (current) {
-        TRY_ASSIGN(const bool is_subset, is_file_access_subset(live_, target, last_parent));
-        return !is_subset;
+  // The path that `directory` has, or would have without its removal. Nothing if that is unknown.
+  Result<std::optional<volume::AclPath>> find_last_path(InodeId directory) {
+    std::vector<pb::Node> removed_directories;
+    TRY_ASSIGN(volume::InodePtr existing, find_inode(live_.get_reader(), directory));
+    while (!existing) {
+      TRY_ASSIGN(const volume::InodePtr former, find_inode(context_.get_reader(), directory));
+      TRY_ASSIGN(const AccessChange last, find_last_state(directory));
+      if (!former || last.may_be_dropped || (last.acl && last.acl->entries().empty()) ||
+          removed_directories.size() >= volume::kMaxDirectoryDepth) {
+        return std::nullopt;
       }
-      TRY_ASSIGN(const volume::InodePtr former, find_inode(context_.get_reader(), last_parent));
-      TRY_ASSIGN(const AccessChange last, find_last_state(last_parent));
-      if (!former || last.may_be_dropped || last.acl) break;
-      const pb::Attributes& attributes = last.attributes ? *last.attributes : former->attributes();
-      if (is_private(attributes)) break;
-      last_parent = InodeId{attributes.parent()};
+      pb::Node& removed = removed_directories.emplace_back();
+      *removed.mutable_attributes() = last.attributes.value_or(former->attributes());
+      if (last.acl) *removed.mutable_acl() = *last.acl;
+      directory = get_parent(removed);
+      TRY_ASSIGN(existing, find_inode(live_.get_reader(), directory));
     }
-    return true;
+    TRY_ASSIGN(volume::AclPath path, live_.get_acl_path(directory));
+    const pb::Acl* parent_acl = &existing->acl();
+    for (pb::Node& removed : std::views::reverse(removed_directories)) {
+      if (!removed.has_acl()) *removed.mutable_acl() = auth::inherit_acl(*parent_acl);
+      parent_acl = &removed.acl();
+      path.insert(path.begin(), volume::get_directory_access(removed));
+    }
+    volume::propagate_shares(path);
+    return path;
   }
 
   ReadContext& context_;
   ReaderSource live_;
+  std::optional<InodeId> target_;
+  bool is_merge_ = false;
 };
 
 }  // namespace
@@ -111,6 +147,8 @@ Result<> execute_call(ReadContext& context, const pb::SelectPrivateInodes::Reque
   if (context.header.view().kind() != pb::VIEW_KIND_SNAPSHOT)
     return make_error(ErrorCode::kInvalidArgument, "SelectPrivateInodes needs a snapshot");
   RestrictionFinder finder(context);
+  if (request.target_directory() != 0)
+    TRY(finder.set_target(InodeId{request.target_directory()}, request.is_merge()));
   for (const uint64_t inode : request.inodes()) {
     TRY_ASSIGN(const bool is_restricted, finder.is_restricted(InodeId{inode}));
     if (is_restricted) reply.add_inodes(inode);

@@ -1,10 +1,12 @@
 #include "fileserver/calls/reads.h"
 
+#include <sys/stat.h>
+
 #include "base/busy_error.h"
-#include "base/snapshot_labels.h"
 #include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/listing_cursor.h"
+#include "fileserver/calls/visible_changes.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -19,16 +21,6 @@ constexpr size_t kMaxChangeCount = 16'384;
 
 constexpr Duration kMaxLockWait = 30s;
 constexpr size_t kMaxRequestedStatusCount = 1024;
-
-// For a caller who only passes through the root. No owner can choose a name with '@'.
-void hide_owner_names(pb::GetVolumeInfo::Reply& reply) {
-  for (pb::Snapshot& snapshot : *reply.mutable_snapshots()) {
-    for (std::string& label : *snapshot.mutable_labels()) {
-      if (label.starts_with(kOwnerLabelPrefix))
-        label = fmt::format("{}snapshot@{}", kOwnerLabelPrefix, snapshot.id());
-    }
-  }
-}
 constexpr size_t kMaxHoldCount = 16'384;
 
 // Refuses a list that is too long, and moves a long one off the event loop.
@@ -104,6 +96,32 @@ Result<> add_extra_listings(ReadContext& context, const pb::ListDirectory::Reque
   return {};
 }
 
+// A writer learns of a nearly exhausted quota in any case, and its mount must not buffer beyond it.
+Result<> reveal_available_bytes(ReadContext& context, InodeId written_inode, uint64_t quota_bytes,
+                                uint64_t used_bytes, pb::GetVolumeInfo::Reply& reply) {
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(written_inode));
+  TRY(context.access.require_rights(*inode, auth::kWriteRight));
+  reply.set_available_bytes(
+      quota_bytes == 0
+          ? UINT64_MAX
+          : std::min(quota_bytes - std::min(quota_bytes, used_bytes), kMaxRevealedAvailableBytes));
+  return {};
+}
+
+// Leaves what a path walk needs, and the versions, by which a client validates its cache.
+void hide_attributes(pb::Attributes& directory, PrincipalId volume_owner) {
+  pb::Attributes shown;
+  shown.set_inode(directory.inode());
+  shown.set_type(directory.type());
+  shown.set_parent(directory.parent());
+  shown.set_version(directory.version());
+  shown.set_data_version(directory.data_version());
+  shown.set_mode(S_IRWXU | S_IXGRP | S_IXOTH);
+  shown.set_owner(std::to_underlying(volume_owner));
+  shown.set_link_count(2);
+  directory = std::move(shown);
+}
+
 Result<pb::LockRecord> load_locks(const ReadContext& context, uint64_t inode) {
   return parse_lock_record(context.get_reader().get_record(volume::RecordTable::kLocks, inode));
 }
@@ -152,9 +170,12 @@ void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) {
 void ReadContext::fill_status(const volume::Inode& inode, Rights rights, pb::FileStatus& status) {
   *status.mutable_attributes() = inode.attributes();
   status.set_rights(rights);
-  if (header.view().kind() != pb::VIEW_KIND_READ_WRITE) return;
-  state.grant_callback(grant_, VolumeId{header.view().volume_id()}, get_reader(), status,
-                       grant_time_);
+  if (header.view().kind() == pb::VIEW_KIND_READ_WRITE) {
+    state.grant_callback(grant_, VolumeId{header.view().volume_id()}, get_reader(), status,
+                         grant_time_);
+  }
+  if (rights == auth::kTraverseRight)
+    hide_attributes(*status.mutable_attributes(), view.copy->owner);
 }
 
 void ReadContext::await_deletion(const pb::FileStatus& status) {
@@ -342,23 +363,31 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
   if (!access && !context.call.get_identity().has_role(pb::ROLE_OPERATOR)) {
     return kind == pb::VIEW_KIND_SNAPSHOT ? access : ignore_inode_error(access);
   }
-  reply.set_volume_version(info.usage.version);
   OpenFileTable::UnheldUsage unheld;
   if (kind == pb::VIEW_KIND_READ_WRITE) {
     unheld =
         context.state.open_files.get_unheld_usage(VolumeId{request.header().view().volume_id()});
   }
-  reply.set_used_bytes(info.usage.used_bytes - std::min(info.usage.used_bytes, unheld.byte_count));
+  const uint64_t used_bytes =
+      info.usage.used_bytes - std::min(info.usage.used_bytes, unheld.byte_count);
+  TRY_ASSIGN(const bool may_inspect, context.access.may_inspect_volume());
+  if (!may_inspect) {
+    reply.set_is_usage_hidden(true);
+    if (kind == pb::VIEW_KIND_SNAPSHOT)
+      return list_visible_snapshots(context, *info.metadata, *reply.mutable_snapshots());
+    if (request.written_inode() == 0) return {};
+    return ignore_inode_error(reveal_available_bytes(context, InodeId{request.written_inode()},
+                                                     info.metadata->settings().quota_bytes(),
+                                                     used_bytes, reply));
+  }
+  reply.set_volume_version(info.usage.version);
+  reply.set_used_bytes(used_bytes);
   reply.set_file_count(info.usage.file_count - std::min(info.usage.file_count, unheld.file_count));
   *reply.mutable_settings() = info.metadata->settings();
   if (kind != pb::VIEW_KIND_SNAPSHOT) return {};
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
     if (!snapshot.labels().empty()) *reply.add_snapshots() = snapshot;
   }
-  if (context.call.get_identity().has_role(pb::ROLE_OPERATOR)) return {};
-  TRY_ASSIGN(const InodePtr root, context.get_reader().get_inode(kRootInode));
-  TRY_ASSIGN(const Rights rights, context.access.get_rights(*root));
-  if ((rights & auth::kLookupRight) == 0) hide_owner_names(reply);
   return {};
 }
 
@@ -378,6 +407,11 @@ Result<> execute_call(ReadContext& context, const pb::ListChanges::Request& requ
   const auto [older, newer] = std::minmax(base, context.view.snapshot);
   if (older == volume::kLiveView)
     return make_error(ErrorCode::kInvalidArgument, "ListChanges needs two releases or snapshots");
+  if (request.header().view().kind() == pb::VIEW_KIND_SNAPSHOT) {
+    TRY_ASSIGN(const bool may_inspect, context.access.may_inspect_volume());
+    if (!may_inspect)
+      return list_visible_changes(context, older, newer, InodeId{request.after_inode()}, reply);
+  }
   TRY_ASSIGN(const auto inodes,
              copy.volume->list_changed_inodes(older, newer, InodeId{request.after_inode()},
                                               kMaxChangeCount, context.mode));

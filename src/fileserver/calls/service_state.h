@@ -14,6 +14,7 @@
 #include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
 #include "fileserver/calls/snapshot_holds.h"
+#include "fileserver/calls/visible_changes.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
@@ -62,6 +63,7 @@ struct ServiceState {
   PauseHistory pauses;
   HoldTable holds{pauses};
   SnapshotHolds snapshot_holds;
+  SnapshotComparisons snapshot_comparisons{4 * kMiB, /*entry_charge=*/0};
   OpenFileTable open_files;
   CallbackTable callbacks;
   RecentWriters writers;

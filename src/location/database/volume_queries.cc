@@ -8,7 +8,19 @@ namespace {
 constexpr int kPageSize = 500;
 constexpr size_t kMaxScannedCount = 5000;
 
+bool may_see_quota(const auth::Identity& caller, const pb::VolumeEntry& entry) {
+  const auto is_caller = [&](int32_t id) { return caller.matches_principal(PrincipalId{id}); };
+  return caller.has_role(pb::ROLE_OPERATOR) || caller.has_role(pb::ROLE_BACKUP) ||
+         caller.has_role(pb::ROLE_SERVER) || is_caller(entry.settings().owner()) ||
+         std::ranges::any_of(entry.maintainers(), is_caller);
+}
+
 pb::VolumeEntry copy_for_caller(const Query& query, pb::VolumeEntry entry) {
+  if (!may_see_quota(query.caller, entry)) {
+    entry.mutable_settings()->clear_quota_bytes();
+    entry.mutable_settings()->clear_quota_files();
+    entry.set_is_quota_hidden(true);
+  }
   if (!query.caller.has_role(pb::ROLE_USER)) {
     entry.clear_settings();
     entry.clear_maintainers();
@@ -69,7 +81,7 @@ Reply<pb::ListVolumes> answer(const Query& query, const pb::ListVolumes::Request
     if ((entry.purge_time_ns() != 0) == request.selects_removed() &&
         (request.server().empty() ||
          std::ranges::count(list_named_servers(entry), request.server()) > 0)) {
-      *reply.add_volumes() = entry;
+      *reply.add_volumes() = copy_for_caller(query, entry);
     }
   }
   reply.set_is_complete(position == entries.end());
@@ -98,7 +110,7 @@ Reply<pb::ListJobs> answer(const Query& query, const pb::ListJobs::Request& requ
   auto position = entries.upper_bound(request.after_job_id());
   for (; position != entries.end() && reply.volumes_size() < kPageSize; ++position) {
     const auto [job_id, entry] = *position;
-    *reply.add_volumes() = *entry;
+    *reply.add_volumes() = copy_for_caller(query, *entry);
     *reply.add_progress() = progress.contains(job_id) ? progress.at(job_id) : pb::JobProgress();
   }
   reply.set_is_complete(position == entries.end());
