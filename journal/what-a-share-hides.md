@@ -33,6 +33,8 @@ The comparison reads each changed inode of the volume, which has no bound, and a
 A cache holds the progress and the result, so a call that is refused as busy loses no work. It uses the rights of that time, which never change; today's rights still govern each read.
 The oldest snapshot has no predecessor, and finding its newest visible change would read the whole volume, so it shows its day.
 
+With 50,500 new inodes outside the share, a colleague's first `volume list-snapshots` took 2.1 s, and the next 0.06 s. That is one run on a busy machine.
+
 ## Directories above the share
 
 They get constant attributes. The first version also cleared `data_version`. A mount keeps a directory's cached names while that stays the same, so a renamed share would have stayed
