@@ -62,7 +62,7 @@ int64_t DiskSpace::get_headroom(SpaceUse use) const {
   const int64_t free_bytes = free_bytes_ - buffered_bytes_ - reserve_file_bytes_;
   switch (use) {
     case SpaceUse::kData:
-      return free_bytes - reserve_bytes_ - static_cast<int64_t>(*reservation_total_);
+      return free_bytes - reserve_bytes_;
     case SpaceUse::kReservedData:
       return free_bytes - reserve_bytes_ / 8 * 7;
     case SpaceUse::kMetadata:
@@ -82,7 +82,8 @@ uint64_t DiskSpace::get_reclaimable_bytes() const {
 }
 
 int64_t DiskSpace::get_available_bytes() const {
-  return get_headroom(SpaceUse::kData) + static_cast<int64_t>(get_reclaimable_bytes());
+  return get_headroom(SpaceUse::kData) + static_cast<int64_t>(get_reclaimable_bytes()) -
+         static_cast<int64_t>(*reservation_total_);
 }
 
 bool DiskSpace::needs_cleaning() const {
@@ -104,14 +105,19 @@ double DiskSpace::get_cleaner_lag() const {
 
 Result<> DiskSpace::check_space(SpaceUse use) const {
   const int64_t headroom = get_headroom(use);
-  if (headroom > 0) return {};
+  const auto reclaimable_bytes = static_cast<int64_t>(get_reclaimable_bytes());
+  // Garbage can back the reservations, so users do not wait until it has been freed.
+  const int64_t reserved_bytes = use == SpaceUse::kData ? reservation_total_->load() : 0;
   const bool is_removal = use == SpaceUse::kRemoval;
-  if (std::cmp_greater(get_reclaimable_bytes(), is_removal ? 0 : -headroom)) {
-    return make_busy_error(kCleanerRetryDelay,
-                           fmt::format("partition {} is reclaiming space", directory_.string()));
-  }
-  if (is_removal) return {};
-  return make_error(ErrorCode::kNoSpace, "the disk of partition {} is full", directory_.string());
+  if (!is_removal && headroom + reclaimable_bytes <= reserved_bytes)
+    return make_error(ErrorCode::kNoSpace, "the disk of partition {} is full", directory_.string());
+  // A transfer can outrun the cleaner, so it must wait before users have to.
+  const bool yields_to_users = use == SpaceUse::kReservedData &&
+                               get_headroom(SpaceUse::kData) < reserve_bytes_ / 2 &&
+                               needs_cleaning();
+  if (reclaimable_bytes == 0 || (headroom > 0 && !yields_to_users)) return {};
+  return make_busy_error(kCleanerRetryDelay,
+                         fmt::format("partition {} is reclaiming space", directory_.string()));
 }
 
 Result<> DiskSpace::admit_retained_removal(uint64_t byte_count) {

@@ -1,5 +1,6 @@
 #include <sys/mount.h>
 
+#include <future>
 #include <thread>
 #include "support/file_damage.h"
 #include "unit/volume/volume_fixture.h"
@@ -118,6 +119,11 @@ class SmallDiskTest : public VolumeFixture {
     });
   }
 
+  Result<> overwrite_first_block() {
+    return volume_->mutate_and_wait(
+        [this](Transaction& transaction) { return transaction.write_file(file_, 0, block_); });
+  }
+
   void append_until_full() {
     Result<> result;
     while (result) result = append_block();
@@ -179,6 +185,32 @@ TEST_F(SmallDiskTest, OnlyItsReceiverUsesAReservation) {
     ASSERT_OK(receiver.seal());
   }
   EXPECT_OK(append_block());
+}
+
+TEST_F(SmallDiskTest, ReservationOfGarbageDoesNotBlockUsersWhileTheCleanerIsStuck) {
+  const std::lock_guard lock(volume_->get_state().get_context().history_mutex);
+  for (int count = 0; count < 60; ++count) ASSERT_OK(overwrite_first_block());
+  const auto reservation = get_value(partition_->reserve_space(80 * kMiB));
+  EXPECT_OK(overwrite_first_block());
+}
+
+TEST_F(SmallDiskTest, TransferLeavesRoomForUsersWhileTheCleanerIsStuck) {
+  options_.reserved_bytes = 32 * kMiB;
+  reopen_partition();
+  for (int count = 0; count < 32; ++count) ASSERT_OK(append_block());
+  const Records records = read_difference(*volume_, {}, create_snapshot("base"));
+  const VolumePtr replica = create_empty_volume(kVolumeId, /*is_replica=*/true);
+  std::future<Result<>> transfer;
+  {
+    const std::lock_guard lock(volume_->get_state().get_context().history_mutex);
+    for (int count = 0; count < 30; ++count) ASSERT_OK(overwrite_first_block());
+    transfer = std::async(std::launch::async, [&] { return stage_records(replica, records); });
+    const store::DiskSpace& space = volume_->get_state().get_store().get_disk_space();
+    while (space.check_space(store::SpaceUse::kReservedData))
+      ASSERT_EQ(transfer.wait_for(1ms), std::future_status::timeout);
+    EXPECT_OK(overwrite_first_block());
+  }
+  EXPECT_OK(transfer.get());
 }
 
 TEST_F(SmallDiskTest, OnlyTheHeavyUserWaitsForACheckpoint) {
