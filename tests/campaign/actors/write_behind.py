@@ -1,6 +1,7 @@
 """The promises of `mount --write-behind`: visibility, the prefix after a crash, and fsync."""
 
 import collections
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -56,7 +57,8 @@ class WriteBehindActor(Actor):
             has_ended.set()
 
     def kill_mount(self, writer):
-        os.kill(self.mounts[writer].daemon.pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):  # Its writer has killed it.
+            os.kill(self.mounts[writer].daemon.pid, signal.SIGKILL)
 
     def run_writer(self, writer, has_ended):
         may_fail = self.may_fail[writer]
