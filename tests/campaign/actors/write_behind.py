@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import itertools
 import multiprocessing
 import os
 import signal
@@ -19,10 +20,11 @@ from support.change_history import (View, compute_digest, list_violations, read_
 from support.mappings import start_processes
 
 VIOLATION_KINDS = {"stale": "stale_read", "lost_sync": "lost_write", "not_a_prefix": "not_a_prefix"}
+Writer = collections.namedtuple("Writer", "volume observation_gap_range_s is_killed awaits_sync")
 # The lease needs 1 s without other clients, and a mount that is recalled sooner backs off.
-Writer = collections.namedtuple("Writer", "volume observation_gap_range_s is_killed")
-WRITERS = [Writer("sole.killed", (2.5, 5), True), Writer("sole.kept", (2.5, 5), False),
-           Writer("shared.killed", (0.1, 2), True), Writer("shared.kept", (0.1, 2), False)]
+WRITERS = [Writer(f"{sharing}.{ending}", gap_range_s, ending != "kept", ending == "synced")
+           for sharing, gap_range_s in [("sole", (2.5, 5)), ("shared", (0.1, 2))]
+           for ending in ("kept", "killed", "synced")]
 
 
 class WriteBehindActor(Actor):
@@ -36,7 +38,7 @@ class WriteBehindActor(Actor):
         self.mounts, self.observers = {}, {}
         self.may_fail = {writer: multiprocessing.Event() for writer in WRITERS}
         self.views, self.snapshots = collections.defaultdict(list), collections.defaultdict(list)
-        for writer, server in zip(WRITERS, FILE_SERVERS):
+        for writer, server in zip(WRITERS, itertools.cycle(FILE_SERVERS)):
             testbed.run("volume", "create", writer.volume, "--server", server)
             testbed.run("file", "mkdir", f"{writer.volume}:/files")
             self.mounts[writer] = Mount(testbed, CLIENTS[1], writer.volume, "--write-behind")
@@ -84,7 +86,8 @@ class WriteBehindActor(Actor):
         if writer.is_killed:
             # The writer kills it directly after its next fsync, unless this thread is first.
             self.may_fail[writer].set()
-            time.sleep(generator.choice([0, 5]))
+            while writer.awaits_sync and self.is_running():
+                time.sleep(0.1)
             self.kill_mount(writer)
             self.findings.fault_counts["kill_mount"] += 1
 
