@@ -190,7 +190,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 ## Testing and measuring
 
 - [Checking the promises under combined faults](fault-campaign.md)
-- [Promises that the manual of 0.2.0 adds](added-promises.md)
+- [Promises that the manual has added, and what checks them](added-promises.md)
 - [Stricter checks and new faults](fault-campaign-second-pass.md)
 - [The stale read during a move, and its kind](fault-stale-read.md)
 - [Fault tests that were relaxed after they failed](fault-test-changes.md)

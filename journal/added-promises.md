@@ -1,7 +1,7 @@
 # Promises that the manual has added since 0.1.0
 
 The independent tests of the clients and of the operator's tools each read their part of the manual at commit 8f9444e, and listed what it promises beyond 0.1.0.
-They wrote none of it. The lists say what to test, not what was checked: [Guarantees](../docs/internals/guarantees.md) does that.
+They wrote none of it. Later testers added the sections for 0.6.0 and after. [What checks them](#what-checks-them) names the tests of the earlier lists, and the last list names them in each row.
 
 ## Clients
 
@@ -165,3 +165,60 @@ The independent test of protection listed these. They replace the rows above on 
 | `cell init` and `status` warn if one zone holds half of the location servers or more. | protection.md |
 | `zone retire` refuses while a node of the zone runs, and otherwise leaves a healthy cell or names the volumes that need a restore. No client keeps cached data that only the lost zone had. | recovery.md |
 | A standby does not take over from a primary that has been down since a location server's machine rebooted. | standby.md |
+
+## Added in 0.7.0 and 0.8.0
+
+The [independent test of the promises](independent-test-of-promises.md) listed these. Names without `test_` are scenarios of the fault campaign, which check a recorded history under random faults.
+The other tests check examples or forced orders of events. The mapping is by the tests' names and a sample of their code, not by a mutation for each row.
+
+| Promise | Page | Checked by |
+|---|---|---|
+| With `--write-behind`, `fsync` of any file or directory, an `O_SYNC` write and an unlock return when all earlier changes of the mount are durable, also without the lease. | write-behind.md | `leases*`, for `fsync` of a directory; `test_write_behind_orders.py`, `test_write_behind_faults.py` |
+| Another mount, a release and a snapshot see every change that has returned. Nightly backups and hourly snapshots do not wait. | write-behind.md | `leases*`, `test_write_behind_history.py`, `test_write_behind.py` |
+| After a crash of the client, the volume has a prefix of its changes. | write-behind.md | `leases*`, `test_write_behind_history.py` |
+| A server's crash, power loss, failover or move loses none of them. | write-behind.md | `leases*`, `rebuilds`, `test_write_behind_faults.py` |
+| A change beyond the rights or the quota fails at once. | write-behind.md | `test_write_behind.py` |
+| A client that was cut off sends its changes unless another has changed the volume. Refused ones are saved, and reported on every open descriptor. | write-behind.md | `test_write_behind_faults.py`, `test_write_behind_orders.py` |
+| The backlog is bounded, and others wait at most 20 s for a dead holder and 60 s for a slow one. | write-behind.md | `test_write_behind_orders.py`, `volume_hold_test.cc` |
+| Delegated locks exclude and are reported like the server's, survive a restart, a move and a failover, and their unlock makes the writes under them visible. | consistency.md | `leases*`, `rebuilds`, `test_mount_local_locks.py` |
+| A frozen holder of a delegation loses its locks after 20 s, and grants no other. | consistency.md | `test_mount_local_locks.py`; `absent_mounts` by chance |
+| Stores without `msync` are visible to the next machine that maps the file read-write, and undo none of its writes. | posix.md | `leases*`, `test_mount_mapping_lease.py` |
+| SQLite works on several machines, also in WAL mode, and keeps each `COMMIT`. | posix.md | `leases*`, `test_mount_sqlite*.py` |
+| After a handover, a write is acknowledged only when both copies have it, unless the catch-up takes over 3 s. | protection.md | `test_writes_after_handovers.py` |
+| After the database shows a rebuild as finished, the loss of another server loses nothing. | protection.md | `rebuilds` |
+| A connection that migrates between event loops loses and reorders no reply or notification. | scheduler.md | `cpu_division`, `connection_migration_test.cc` |
+| A server's only user gets more of its link, and another user's first call ends that. | scheduler.md | `overload_test.cc`, a simulation; by hand on a real link |
+| Every removal, rename and ACL change is recorded in its own commit, and one user's flood displaces no other's records. The owner sees no private names. | audit.md | `test_file_audit.py` |
+| `user sync` follows the directory by entry ID, deletes nothing, grants no role, and changes nothing after an incomplete or drastic result. A reused name inherits nothing. | ldap.md | `test_user_sync.py`, with OpenLDAP only |
+| The off-site copy is encrypted, never deletes or overwrites, survives an interruption, and restores a cell from the key alone. | offsite.md | `test_offsite.py` |
+| A changed volume gets an hourly snapshot, which survives a failover and gives way on a full disk. | volumes.md | `test_hourly_snapshots.py` |
+| A share opens one tree, follows renames, and shows no other name. | user-guide.md | `test_share.py`, `test_sharing.py` |
+| `file restore` replaces newer work only on request, and reopens no file to others. | user-guide.md | `test_file_restore.py` |
+| A job token outlives a logout, has no role, issues no token, and ends with the account. | batch-jobs.md | `test_delegated_tokens.py` |
+| A gateway acts as each ordinary user, confirms only stored writes, and loses its tokens when it is revoked. | samba.md | `test_gateway.py`, with MIT Kerberos and `smbclient` only |
+| A file server's token reads only the volumes that are assigned to it, and makes no file calls. | security.md | `test_server_token.py` |
+| A login warns at 90% of the quota, and `group usage` counts each volume once. | volumes.md | `test_usage_reports.py` |
+| A cell of 0.4.1 or later upgrades one node at a time, with pauses of a few seconds. | upgrade.md | `test_upgrade.py`, which needs the old programs; by hand from 0.4.1 and 0.7.0 |
+
+## What checks them
+
+The first release's list has about 330 promises. This table covers those and the first three sections above, by area. [Guarantees](../docs/internals/guarantees.md) has a row for each promise of the brief.
+
+| Area | Recorded histories under faults | Examples and forced orders |
+|---|---|---|
+| Acknowledged writes, retries, callbacks | Every scenario | `coherence_test.cc`, `receipt_test.cc`, `test_server_restart.py` |
+| The mount and POSIX behavior | `healthy_mounts`, `lost_callbacks`, `mount_outages`, `absent_mounts`, `mixed` | `test_mount_*.py`; pjdfstest by hand |
+| Locks and removed open files | The same, and `long_outages`, `leases*` | `lock_test.cc`, `test_mount_locks.py`, `test_open_files.py` |
+| Releases and read-only copies | Every scenario; `broken_minority` for the 10 s | `test_replica_failover.py`, `test_release_visibility.py` |
+| Location changes, users and groups | `mixed`, `partitions`, `membership`, `no_majority`, `administration` | `test_location_faults.py`, `test_administration.py` |
+| Claims, jobs, moves and snapshots | `racing_tools`, `repairs`, `administration`, `slow_reboot` | `test_job_faults.py`, `test_volume_jobs.py` |
+| Storage, power loss, full disks and quotas | `power_loss`, `crash_points`, `disk_errors`, `bit_rot`, `full_disks`, `leases_and_blackouts` | `test_damaged_data.py`, `test_quota_accounting.py` |
+| Standbys and protection | `standby_*`, `planned_stops`, `zone_outages`, `rebuilds` | `test_standby*.py`, `test_protection.py`, `test_zone_retirement.py` |
+| Backups, restores and recovery commands | `repairs`, `restores`, `promotions`, `recovery_commands`, `lost_disks` | `test_backup*.py`, `test_restore*.py`, `test_lost_*.py` |
+| Overload | `hardest_case`, `retry_storm`, `storm_with_crashes` | `test_overload.py`, `test_user_caps.py`, `test_top.py`. Equal shares and the p99 are only measured by benchmarks |
+| Access control | `restarts`, only for the revocation of a cached right | `access_test.cc`, `test_access_defaults.py`, `test_kept_revocations.py` |
+| Tokens, roles and logins | None | `test_roles.py`, `test_credentials.py`, `test_kerberos.py`, `test_mount_login.py`, `test_mount_homes.py` |
+| Imports | None | `test_import_afs*.py`, `test_identity.py` |
+| Commands, limits and monitoring | None | `test_command_line.py`, `test_bad_input.py`, `limits_test.cc`, `test_monitoring.py`, `test_alerts.py`, `test_manual.py` |
+| Stored formats and packages | None | `test_stored_cells.py`; `tests/install` by hand |
+| 25,000 clients, 60 servers and 300,000 volumes | None | [Benchmarks](../docs/internals/scaling.md) with scaled-down volumes. Nothing has stored 400 TB |

@@ -21,7 +21,7 @@ class MigrationActor(Actor):
                     if metric["name"] == "cellfs_rpc_migrations_total":
                         count = last_counts[server] = int(metric["value"])
                         has_restarted = count < last_count
-                        self.findings.fault_counts["migrate_connection"] += (
+                        self.findings.maxima["migration_count"] += (
                             count if has_restarted else count - last_count)
-        if not self.findings.fault_counts["migrate_connection"]:
+        if not self.findings.maxima["migration_count"]:
             self.add_violation("invalid_round", "no connection has migrated")
