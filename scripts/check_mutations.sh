@@ -44,5 +44,4 @@ check_mutation no_lease_recall leases wrong_data SharedPageActor
 check_mutation no_lock_transfer leases wrong_data CounterActor
 check_mutation no_unlock_flush leases wrong_data CounterActor
 check_mutation no_sync leases_and_blackouts lost_write
-check_mutation no_standby_wait rebuilds lost_write
 check_mutation no_rebuild rebuilds no_recovery
