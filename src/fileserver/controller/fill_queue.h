@@ -53,8 +53,8 @@ class FillQueue {
   void grant_permits(Pool& pool);
 
   const std::function<void(VolumeId)> on_grant_;
-  // By FillClass.
-  std::array<Pool, 3> pools_{Pool{.free_count = 256, .max_count_per_target = 64},
+  // By FillClass. Each fill can have a dump open, so their sum leaves backups some of the 256.
+  std::array<Pool, 3> pools_{Pool{.free_count = 192, .max_count_per_target = 64},
                              Pool{.free_count = 24, .max_count_per_target = 24},
                              Pool{.free_count = 8, .max_count_per_target = 8}};
   std::map<VolumeId, Request> requests_;

@@ -110,9 +110,16 @@ void learn_source_port(Peers& peers, const pb::SnapshotSource& source) {
     peers.set_address(source.server(), source.address());
 }
 
+// The primary holds the volume's acknowledgements meanwhile.
+bool is_planned_catch_up(const pb::VolumeEntry& entry, const std::string& receiver) {
+  return entry.has_standby() && entry.standby().server() == receiver &&
+         entry.planned_term() == entry.standby_term() && !entry.standby().is_in_sync();
+}
+
 }  // namespace
 
 WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver) {
+  if (local.entry && is_planned_catch_up(*local.entry, receiver)) return WorkKind::kFill;
   if (!has_temporary_replica_on(local.entry.get(), receiver)) return WorkKind::kTransfer;
   const auto* replica = find_element(local.entry->replicas(), receiver, &pb::ReplicaEntry::server);
   return replica->release() == 0 ? WorkKind::kFill : WorkKind::kTransfer;

@@ -10,7 +10,7 @@ namespace cellfs::fileserver {
 // The deadline of a call that lasts as long as a transfer. A silent connection ends it sooner.
 inline constexpr Duration kTransferTimeout = 24h;
 
-// For both ends of a release's transfer to the server `receiver`.
+// For both ends of a release's or standby's transfer to the server `receiver`.
 WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver);
 
 // The caller's own read-write volume as a source.

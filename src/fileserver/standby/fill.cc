@@ -159,10 +159,10 @@ class StandbyFiller {
 
   // They may include later commits than the snapshot. Repeating those commits changes nothing.
   Task<Result<>> send_records() {
+    const WorkKind kind = choose_transfer_kind(local_, target_.link->get_server());
     CO_TRY_ASSIGN(pb::VolumeRecords records,
-                  co_await context_.workers.run_work(*copy_.partition, WorkKind::kTransfer, [this] {
-                    return copy_.volume->export_records();
-                  }));
+                  co_await context_.workers.run_work(
+                      *copy_.partition, kind, [this] { return copy_.volume->export_records(); }));
     const auto move_part = [](auto& source, auto& part) {
       for (size_t byte_count = 0; !source.empty() && byte_count < kMaxRecordsPartBytes;
            source.RemoveLast()) {

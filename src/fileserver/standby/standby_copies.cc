@@ -329,10 +329,11 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
                                                SnapshotId base) {
   const bool keeps_changes =
       request.version() > volume::find_snapshot(*copy.get_metadata(), base)->volume_version();
+  const WorkKind kind = choose_transfer_kind(
+      context_.volumes.get_volume(VolumeId{request.volume_id()}), context_.self.name);
   if (copy.get_metadata()->has_staging()) {
-    CO_TRY(co_await context_.workers.run_work(*copy.partition, WorkKind::kTransfer, [&] {
-      return volume::discard_staged(*copy.volume);
-    }));
+    CO_TRY(co_await context_.workers.run_work(
+        *copy.partition, kind, [&] { return volume::discard_staged(*copy.volume); }));
   }
   CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) -> Result<> {
     volume::SnapshotPin contents;
@@ -367,17 +368,16 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
     });
     return apply_label_changes(transaction, labels);
   }));
-  co_return co_await context_.workers.run_work(
-      *copy.partition, WorkKind::kTransfer, [&]() -> Result<> {
-        TRY(volume::erase_records(*copy.volume));
-        if (keeps_changes) return {};
-        Result<> reverted = volume::revert_to_snapshot(*copy.volume, base);
-        for (int attempt = 0; !reverted && attempt < kMaxCollectionAttemptCount; ++attempt) {
-          TRY(copy.partition->get_storage().collect_garbage(copy.volume));
-          reverted = volume::revert_to_snapshot(*copy.volume, base);
-        }
-        return reverted;
-      });
+  co_return co_await context_.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
+    TRY(volume::erase_records(*copy.volume));
+    if (keeps_changes) return {};
+    Result<> reverted = volume::revert_to_snapshot(*copy.volume, base);
+    for (int attempt = 0; !reverted && attempt < kMaxCollectionAttemptCount; ++attempt) {
+      TRY(copy.partition->get_storage().collect_garbage(copy.volume));
+      reverted = volume::revert_to_snapshot(*copy.volume, base);
+    }
+    return reverted;
+  });
 }
 
 // A parked call uses the memory share of all file servers, which the caller's own pulls from this
@@ -465,9 +465,10 @@ Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
     return check_space_for_rebuild(
         *copy.partition, measured_bytes.value_or(is_first_snapshot ? request.required_bytes() : 0));
   };
-  CO_TRY_ASSIGN(const uint64_t byte_count,
-                co_await pull_difference(context_, copy, source, WorkKind::kTransfer, {},
-                                         Duration::max(), check_space));
+  const WorkKind kind = choose_transfer_kind(local, context_.self.name);
+  CO_TRY_ASSIGN(
+      const uint64_t byte_count,
+      co_await pull_difference(context_, copy, source, kind, {}, Duration::max(), check_space));
   const auto copy_comparable_epoch = [&](volume::Transaction& transaction) {
     volume::raise_comparable_epoch(transaction, standby.first_comparable_epoch);
     return Result<>{};
