@@ -12,14 +12,16 @@ from datetime import datetime
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import poll_until, wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
 from support.known_issues import check_known_issue
+from support.mount import repeat_call
 from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
                              show_volume, wait_for_jobs, wait_for_standby)
 
 CATCH_UP_TIMEOUT_S = 3
+MAX_WRITE_BLOCK_S = 2
 
 
 @pytest.fixture
@@ -301,6 +303,39 @@ def test_promoted_standby_compares_with_a_former_primary_that_was_replaced(cell,
         wait_until(lambda: show_volume(cell, name)["standby"]["server"] == "file-2")
         cell.start_node("file-0")
     assert addition.returncode == 0
+    assert cell.read_file(f"{name}:/file") == b"acknowledged"
+
+
+def test_volume_stays_online_if_its_new_server_reboots_during_a_handover(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.write_file(f"{name}:/file", b"acknowledged")
+
+    def create_directory():
+        cell.run("file", "mkdir", f"{name}:/{random.random()}", "--timeout", 0.05, status=None)
+
+    def try_hand_over():
+        """Fails if the handover was so slow that the writes may have continued."""
+        disk.write_settings()
+        cell.run("volume", "move", name, "file-0", status=None)
+        if wait_for_standby(cell, name)["server"] != "file-0":
+            return False
+        # The standby then has the latest commits only in memory, and activates its copy late.
+        disk.write_settings(sync_delay_us=200_000)
+        deadline = time.monotonic() + MAX_WRITE_BLOCK_S
+        with cell.start_command("volume", "move", name, FAULTY_SERVER) as move:
+            is_promoted = poll_until(lambda: show_volume(cell, name)["server"] == FAULTY_SERVER,
+                                     timeout_s=MAX_WRITE_BLOCK_S)
+            if is_prompt := is_promoted and time.monotonic() < deadline:
+                disk.kill_server()
+            move.kill()
+        return is_prompt
+
+    with repeat_call(create_directory), repeat_call(create_directory):
+        wait_until(try_hand_over, description="a prompt handover")
+    for path in (cell.directory / "nodes" / FAULTY_SERVER / "run").glob("*position*"):
+        path.unlink()  # As a reboot does.
+    disk.restart_server()
     assert cell.read_file(f"{name}:/file") == b"acknowledged"
 
 

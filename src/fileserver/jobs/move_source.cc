@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
-constexpr Duration kMaxEvictionDuration = 2s;  // While writes wait.
+constexpr Duration kMaxTermEndDuration = 2s;  // While writes wait.
 constexpr int kMaxHandoffAttemptCount = 10;
 
 Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,
@@ -106,7 +106,7 @@ class MoveSender {
     if (!single_copy) {
       // The standby keeps every acknowledged write until the handoff.
       write_block = context_.volumes.block_writes(local_);
-      auto demand = co_await impose_demand(JobDemand::kSingleCopy, kMaxEvictionDuration);
+      auto demand = co_await impose_demand(JobDemand::kSingleCopy, kMaxTermEndDuration);
       has_eviction_failed_ = !demand;
       if (!demand) co_return make_error(ErrorCode::kUnavailable, "{}", demand.error().message);
       single_copy = *std::move(demand);
@@ -130,6 +130,10 @@ class MoveSender {
     while (!co_await context_.standbys->confirm_majority(start_time)) {
       if (!local_.is_job_active(entry_.job().id())) co_return {};
     }
+    // The standby could lack later writes, which it cannot tell from lost ones after a reboot.
+    ScopeGuard write_block = context_.volumes.block_writes(local_);
+    Timer block_timer(context_.loop);  // The majority may have been lost again.
+    block_timer.start_at(Clock::now() + kMaxTermEndDuration, [&] { write_block.reset(); });
     // This commit waits for the standby, and so gets one evicted that has just failed. Its snapshot
     // shortens this copy's catch-up, for which writers wait. A next standby needs the older base.
     const bool advances_base = local_.entry && local_.entry->next_standby_server().empty();
