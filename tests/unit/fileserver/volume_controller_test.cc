@@ -2,6 +2,7 @@
 #include "fileserver/controller/volume_controller.h"
 
 #include "fileserver/controller/fill_queue.h"
+#include "fileserver/jobs/pull.h"
 #include "support/testing.h"
 
 namespace cellfs::fileserver {
@@ -204,6 +205,20 @@ TEST(FillQueue, SlowTargetDoesNotBlockTheShortFillsToAnother) {
     }
   }
   EXPECT_EQ(finished_count, 1000);
+}
+
+TEST(TransferKind, OnlyAPlannedCatchUpPassesOtherTransfers) {
+  const auto entry = std::make_shared<pb::VolumeEntry>();
+  entry->mutable_standby()->set_server("b");
+  entry->set_standby_term(7);
+  LocalVolume local;
+  local.entry = entry;
+  EXPECT_EQ(choose_transfer_kind(local, "b"), WorkKind::kTransfer);
+  entry->set_planned_term(7);
+  EXPECT_EQ(choose_transfer_kind(local, "b"), WorkKind::kFill);
+  EXPECT_EQ(choose_transfer_kind(local, "c"), WorkKind::kTransfer);
+  entry->mutable_standby()->set_is_in_sync(true);
+  EXPECT_EQ(choose_transfer_kind(local, "b"), WorkKind::kTransfer);
 }
 
 TEST(StandbyTakeover, AnsweredProbeDelaysTheSilenceButNotTheLeaseExpiry) {
