@@ -15,6 +15,7 @@
 #include "store/tables/mirror.h"
 #include "store/tables/read_retries.h"
 #include "store/tables/salvage.h"
+#include "store/tables/table_scanner.h"
 
 namespace cellfs::store {
 namespace {
@@ -85,6 +86,7 @@ TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generatio
       damage_marker_path_(directory / "needs-salvage"),
       report_path_(directory / "salvage-report"),
       block_cache_(rocksdb::NewLRUCache(cache_bytes)),
+      scanner_(std::make_unique<TableScanner>()),
       generation_(generation) {
   // RocksDB has one pool for the process. A slow disk must not occupy the threads of the others.
   rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(++table_set_count * kCompactionThreadCount,
@@ -96,6 +98,7 @@ TableSet::~TableSet() { --table_set_count; }
 void TableSet::close_database() {
   const std::unique_lock lock(mutex_);
   is_restorable_ = false;
+  scanner_->discard_iterators();
   database_.reset();
 }
 
@@ -139,17 +142,7 @@ Result<std::optional<std::string>> TableSet::get(std::string_view key) {
 
 Result<std::vector<KeyValue>> TableSet::scan(const KeyRange& range, size_t max_count) {
   return run_with_recovery([&]() -> Result<std::vector<KeyValue>> {
-    const rocksdb::Slice end(range.end);
-    rocksdb::ReadOptions options;
-    options.iterate_upper_bound = &end;
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-    std::vector<KeyValue> entries;
-    for (iterator->Seek(range.begin); iterator->Valid(); iterator->Next()) {
-      entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
-      if (entries.size() == max_count) break;
-    }
-    TRY(to_result(iterator->status()));
-    return entries;
+    return scanner_->scan(*database_, range, max_count);
   });
 }
 
@@ -175,8 +168,10 @@ Result<> TableSet::drop_tables(const KeyRange& range) {
   return run_with_recovery([&] {
     const rocksdb::Slice begin(range.begin);
     const rocksdb::Slice end(range.end);
-    return to_result(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
-                                                 &begin, &end, /*include_end=*/false));
+    const rocksdb::Status status = rocksdb::DeleteFilesInRange(
+        database_.get(), database_->DefaultColumnFamily(), &begin, &end, /*include_end=*/false);
+    scanner_->discard_iterators();
+    return to_result(status);
   });
 }
 
@@ -201,6 +196,7 @@ Result<pb::StoreCheckpoint> TableSet::read_checkpoint() {
 }
 
 Result<> TableSet::refresh_mirror() {
+  scanner_->discard_iterators();  // They keep the input of compactions on the disk.
   return generation_ == 0 ? Result<>() : force_mirror_update();
 }
 
@@ -242,7 +238,9 @@ Result<> TableSet::write_table(std::span<const TableUpdate> updates,
   options.move_files = true;
   options.verify_checksums_before_ingest = true;  // Damage would give a wrong key range.
   options.write_global_seqno = false;
-  return to_result(database_->IngestExternalFile({path}, options));
+  const rocksdb::Status status = database_->IngestExternalFile({path}, options);
+  scanner_->discard_iterators();
+  return to_result(status);
 }
 
 Result<> TableSet::write_mirror() {
@@ -358,6 +356,7 @@ Result<> TableSet::install_database(const Path& path) {
   TRY(update_mirror(*replacement, path / mirror_path_.filename()));
   replacement.reset();
   TRY(make_directories(primary_path_));
+  scanner_->discard_iterators();
   database_.reset();
   // Not RENAME_EXCHANGE, which ZFS lacks before version 2.2.
   TRY(remove_tree(replaced_path_));

@@ -19,6 +19,8 @@ class DB;
 
 namespace cellfs::store {
 
+class TableScanner;
+
 struct TableUpdate {
   std::string_view key;
   std::optional<std::string_view> value;  // Nothing: erase.
@@ -95,6 +97,7 @@ class TableSet {
 
   std::shared_mutex mutex_;  // Exclusive while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
+  const std::unique_ptr<TableScanner> scanner_;  // Its iterators must not outlive database_.
   uint64_t restore_count_ = 0;
   bool is_restorable_ = true;
 
