@@ -184,6 +184,13 @@ Result<> NodeDifferences::load_changed_keys() {
   }
   std::ranges::sort(keys, std::greater());
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  is_sampled_ = keys.size() >= min_sampled_count_;
+  if (is_sampled_) {
+    const size_t sample_count = keys.size() / sample_stride_;
+    for (size_t index = 0; index < sample_count; ++index)
+      keys[index] = keys[index * sample_stride_];
+    keys.resize(sample_count);
+  }
   changed_keys_ = std::move(keys);
   return {};
 }

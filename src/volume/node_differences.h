@@ -27,6 +27,12 @@ class NodeDifferences {
   // For snapshots from before a loss of metadata, whose change keys are incomplete. Compares all
   // nodes, and treats the inodes that a snapshot has only in part as absent from it.
   void enable_salvage() { is_salvage_ = true; }
+  // With a base and at least `min_count` changed nodes, returns only every `stride`-th.
+  void enable_sampling(size_t min_count, size_t stride) {
+    min_sampled_count_ = min_count;
+    sample_stride_ = stride;
+  }
+  bool is_sampled() const { return is_sampled_; }  // After the first read_next.
   // Blocks. Returns nothing at the end.
   Result<std::optional<NodeDifference>> read_next();
 
@@ -59,6 +65,9 @@ class NodeDifferences {
   std::optional<std::vector<NodeKey>> changed_keys_;  // Descending.
   std::vector<NodeDifference> loaded_changes_;        // Descending. They precede changed_keys_.
   size_t load_count_ = 16;  // It doubles, because some callers need only the first nodes.
+  size_t min_sampled_count_ = SIZE_MAX;
+  size_t sample_stride_ = 1;
+  bool is_sampled_ = false;
   bool is_salvage_ = false;
   std::set<std::pair<Epoch, InodeId>> omitted_inodes_;  // With the ID of their snapshot.
   std::optional<store::CachePolicy> prefetch_policy_;

@@ -1,6 +1,7 @@
 #include "volume/size_estimate.h"
 
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "store/background_work.h"
@@ -13,6 +14,10 @@ namespace {
 constexpr uint64_t kStoredInodeBytes = 256;
 constexpr uint64_t kTableCopyCount = 2;  // With the mirror.
 constexpr size_t kStepNodeCount = 4096;
+constexpr size_t kMinSampledChangeCount = 1024;
+constexpr size_t kSampleStride = 17;  // A prime, so that periodic changes do not bias the sample.
+// The lookups for a change take about as long as the transfer of this much.
+constexpr uint64_t kMaxSampledChangeBytes = 8 * kKiB;
 
 // The change's key, the version that it has replaced, and the data that the next version lacks.
 Result<uint64_t> measure_change(const VolumeState& state, std::string_view key) {
@@ -32,6 +37,21 @@ Result<uint64_t> measure_change(const VolumeState& state, std::string_view key) 
   return table_bytes + dropped_bytes;
 }
 
+// Measures every `stride`-th of `changes`, and extrapolates to all.
+Result<uint64_t> measure_changes(const VolumeState& state, std::span<const store::KeyValue> changes,
+                                 size_t stride) {
+  const size_t sample_count = (changes.size() + stride - 1) / stride;
+  std::atomic<uint64_t> byte_count = 0;
+  TRY(store::visit_in_parallel(sample_count, [&](size_t begin, size_t end) -> Result<> {
+    for (size_t index = begin; index < end; ++index) {
+      TRY_ASSIGN(const uint64_t change_bytes, measure_change(state, changes[index * stride].key));
+      byte_count += change_bytes;
+    }
+    return {};
+  }));
+  return byte_count * changes.size() / std::max<size_t>(sample_count, 1);
+}
+
 }  // namespace
 
 uint64_t estimate_stored_bytes(const VolumeUsage& usage) {
@@ -45,17 +65,18 @@ DifferenceMeter::~DifferenceMeter() = default;
 
 Result<bool> DifferenceMeter::run_step() {
   if (!differences_) {
-    TRY_ASSIGN(NodeDifferences differences, NodeDifferences::open(*volume_, base_, snapshot_, {}));
+    TRY(open_differences());
     const VolumeUsage usage = volume_->get_info().usage;
-    if (base_ == SnapshotId{} && differences.get_target().volume_version() == usage.version) {
+    if (base_ == SnapshotId{} && differences_->get_target().volume_version() == usage.version) {
       byte_count_ = estimate_stored_bytes(usage);
       return true;
     }
-    differences_ = std::make_unique<NodeDifferences>(std::move(differences));
+    differences_->enable_sampling(kMinSampledChangeCount, kSampleStride);
   }
   for (size_t count = 0; count < kStepNodeCount; ++count) {
     TRY_ASSIGN(const std::optional<NodeDifference> difference, differences_->read_next());
-    if (!difference) return true;
+    if (!difference) return finish_pass();
+    ++node_count_;
     if (!difference->target) continue;
     byte_count_ += kTableCopyCount * difference->target->ByteSizeLong();
     const BlobSet base_blobs = get_blobs(get_extents(difference->base.get()));
@@ -63,6 +84,23 @@ Result<bool> DifferenceMeter::run_step() {
       if (!contains_blob(base_blobs, extent.blob)) byte_count_ += extent.length;
     }
   }
+  return false;
+}
+
+Result<> DifferenceMeter::open_differences() {
+  TRY_ASSIGN(NodeDifferences differences, NodeDifferences::open(*volume_, base_, snapshot_, {}));
+  differences_ = std::make_unique<NodeDifferences>(std::move(differences));
+  return {};
+}
+
+Result<bool> DifferenceMeter::finish_pass() {
+  if (!differences_->is_sampled()) return true;
+  if (byte_count_ <= node_count_ * kMaxSampledChangeBytes) {
+    byte_count_ *= kSampleStride;
+    return true;
+  }
+  byte_count_ = 0;
+  TRY(open_differences());
   return false;
 }
 
@@ -75,14 +113,11 @@ Result<bool> HistoryMeter::run_step() {
   if (changes_.is_empty()) return true;
   const VolumeState& state = volume_->get_state();
   TRY_ASSIGN(const auto entries, state.get_store().get_index().scan(changes_, kStepNodeCount));
-  std::atomic<uint64_t> byte_count = 0;
-  TRY(store::visit_in_parallel(entries.size(), [&](size_t begin, size_t end) -> Result<> {
-    for (size_t index = begin; index < end; ++index) {
-      TRY_ASSIGN(const uint64_t change_bytes, measure_change(state, entries[index].key));
-      byte_count += change_bytes;
-    }
-    return {};
-  }));
+  const size_t stride = entries.size() < kMinSampledChangeCount ? 1 : kSampleStride;
+  TRY_ASSIGN(uint64_t byte_count, measure_changes(state, entries, stride));
+  if (stride > 1 && byte_count > entries.size() * kMaxSampledChangeBytes) {
+    TRY_ASSIGN(byte_count, measure_changes(state, entries, 1));
+  }
   byte_count_ += byte_count;
   return changes_.is_empty();
 }

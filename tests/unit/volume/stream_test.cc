@@ -68,6 +68,40 @@ TEST_F(StreamTest, HistoryCountsOnlyTheDataThatWasReplaced) {
   EXPECT_NEAR(meter.get_byte_count(), 428 * kKiB, 8 * kKiB);
 }
 
+// Enough changes for a sample. Every tenth file has data, whose size is the parameter.
+class SampledMeterTest : public VolumeFixture, public ::testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr int kFileCount = 1500;
+
+  // Only small changes are sampled, so the count of large ones is exact.
+  static void verify_byte_count(auto meter) {
+    while (!get_value(meter.run_step())) {
+    }
+    const size_t data_bytes = kFileCount / 10 * GetParam();
+    constexpr size_t kTableBytes = kFileCount * 200;
+    EXPECT_NEAR(meter.get_byte_count(), data_bytes + kTableBytes,
+                GetParam() < 16 * kKiB ? data_bytes / 5 : kTableBytes / 2);
+  }
+};
+
+TEST_P(SampledMeterTest, CountsAddedAndRetainedData) {
+  const SnapshotId empty = create_snapshot("empty");
+  mutate([&](Transaction& transaction) -> Result<> {
+    for (int index = 0; index < kFileCount; ++index)
+      TRY(transaction.create_inode(kRootInode, std::to_string(index), {}));
+    return {};
+  });
+  const std::string data = make_random_data(GetParam());
+  for (int index = 0; index < kFileCount; index += 10)
+    write_file(resolve_path(std::to_string(index)), 0, data);
+  const SnapshotId filled = create_snapshot("filled");
+  verify_byte_count(DifferenceMeter(volume_, empty, filled));
+  for (int index = 0; index < kFileCount; ++index) remove_file(std::to_string(index));
+  verify_byte_count(HistoryMeter(volume_, filled, create_snapshot("emptied")));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SampledMeterTest, ::testing::Values(8 * kKiB, 200 * kKiB));
+
 TEST_F(StreamTest, ListsChangedInodesAcrossDeletedSnapshots) {
   const InodeId other = create_file("other");
   create_file("temporary");
