@@ -64,8 +64,10 @@ class Benchmark(BenchCell):
         self.stop_cell()
         cache_mib = max(self.options.file_count * METADATA_BYTES_PER_FILE // 10 // MIB, 32)
         path = self.partition.parent / "node.toml"
-        path.write_text(re.sub(r"\[file_server\]\n(cache_size.*\n)?",
-                               f'[file_server]\ncache_size = "{cache_mib}M"\n', path.read_text()))
+        settings = (f'[file_server]\ncache_size = "{cache_mib}M"\n'
+                    f'hourly_snapshot_interval = "{self.options.snapshot_interval}"\n')
+        path.write_text(re.sub(r"\[file_server\]\n((cache_size|hourly_snapshot_interval).*\n)*",
+                               settings, path.read_text()))
         self.run(*up_command)
         if self.count_path.exists():
             return
@@ -117,7 +119,7 @@ class Benchmark(BenchCell):
         return Sample({metric["name"].split("{")[0]: metric["value"]
                        for metric in status["metrics"]},
                       int(dict(line.split(": ") for line in io_lines)["write_bytes"]),
-                      [str(problem) for problem in status["problems"]])
+                      [problem["description"] for problem in status["problems"]])
 
     def drop_page_cache(self, directory: str) -> None:
         for name in os.listdir(self.partition / directory):
@@ -220,8 +222,11 @@ class Benchmark(BenchCell):
         self.run("check", "run", "--server", SERVER, "--scrub-period", 30)
 
     def run_move(self) -> None:
-        print(f"  move {self.time_command('volume', 'move', LARGE_VOLUME, OTHER_SERVER):.0f} s")
-        self.wait_for_collection()
+        """Away and back, so the light user's server is both source and target."""
+        for target in (OTHER_SERVER, SERVER):
+            duration_s = self.time_command("volume", "move", LARGE_VOLUME, target)
+            print(f"  move to {target}: {duration_s:.0f} s")
+            self.wait_for_collection()
 
     def run_verify(self) -> None:
         directory_count = self.get_directory_count()
@@ -259,6 +264,7 @@ def main() -> None:
     parser.add_argument("--file-count", type=int, default=10_000_000, help="after the fill")
     parser.add_argument("--volume-count", type=int, default=30_000)
     parser.add_argument("--duration-s", type=int, default=600, help="of create and churn")
+    parser.add_argument("--snapshot-interval", default="1h", help="of the hourly snapshots")
     parser.add_argument("--churn-stride", type=int, default=7, help="of the directories")
     parser.add_argument("--data-interval", type=int, default=8, help="of the files with data")
     parser.add_argument("--data-size", default="48B")
