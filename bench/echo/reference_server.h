@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/tls/tls.h"
+#include "auth/certificate.h"
 
 namespace cellfs::echo {
 

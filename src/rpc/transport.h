@@ -7,7 +7,8 @@
 #include "rpc/call_trace.h"
 #include "rpc/frame.h"
 #include "rpc/frame_queue.h"
-#include "rpc/tls/tls.h"
+#include "rpc/tls/client_handshake.h"
+#include "rpc/tls/record_cipher.h"
 #include "runtime/event_loop.h"
 
 namespace cellfs::rpc {

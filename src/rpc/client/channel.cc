@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "rpc/client/channel_state.h"
-#include "rpc/tls/tls.h"
+#include "rpc/tls/client_handshake.h"
 
 namespace cellfs::rpc {
 

@@ -7,7 +7,7 @@
 #include <unordered_set>
 
 #include "rpc/server/admission.h"
-#include "rpc/tls/tls.h"
+#include "rpc/tls/client_handshake.h"
 
 namespace cellfs::rpc {
 
