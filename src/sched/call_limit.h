@@ -17,39 +17,39 @@ class CallLimit {
   int get_max_call_count(TimePoint now) const { return static_cast<int>(compute_limit(now)); }
   // Negative if the user is over the limit.
   int count_free_calls(TimePoint now) const {
-    return get_max_call_count(now) - count_active_calls(now);
+    int count = get_max_call_count(now);
+    for (const Interval& interval : intervals_)
+      count -= interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
+    return count;
   }
 
   // Adds or removes calls that have begun at `start_time`.
   void add_active_calls(int change, TimePoint start_time) {
     const int64_t number = get_interval_number(start_time);
     Interval& interval = intervals_[number % 2];
-    if (number > interval.number) interval = {number, 0};
-    if (number == interval.number) interval.call_count += change;
+    if (number > interval.number) interval = {.number = number};
+    if (number != interval.number) return;
+    interval.call_count += change;
+    interval.started_count += std::max(change, 0);
   }
 
   void record_timeout(TimePoint now) { reduce_limit(compute_limit(now), now); }
-  // For a heavy user's timed-out call that was refused, and is no longer active. A limit far above
-  // the active calls would regrow faster than their refusals lower it, and so never apply.
+  // For a heavy user's timed-out call that was refused. A limit above the calls that the user has
+  // recently started would regrow faster than their refusals lower it, and so never apply.
   void record_heavy_refusal(TimePoint now) {
-    reduce_limit(std::min(compute_limit(now), 2.0 * (count_active_calls(now) + 1)), now);
+    const int started_count = intervals_[0].started_count + intervals_[1].started_count;
+    reduce_limit(std::min<double>(compute_limit(now), started_count), now);
   }
 
  private:
   struct Interval {
     int64_t number = 0;
-    int call_count = 0;
+    int call_count = 0;  // Of those that have started in it and are active.
+    int started_count = 0;
   };
 
   static int64_t get_interval_number(TimePoint time) {
     return time.time_since_epoch() / kCallCountingInterval;
-  }
-
-  int count_active_calls(TimePoint now) const {
-    int count = 0;
-    for (const Interval& interval : intervals_)
-      count += interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
-    return count;
   }
 
   void reduce_limit(double limit, TimePoint now) {

@@ -52,10 +52,12 @@ TEST_F(CallLimitTest, RestrictsAHeavyUserWithFewActiveCalls) {
   EXPECT_EQ(limit_.get_max_call_count(now_), 1);
 }
 
-TEST_F(CallLimitTest, OneRefusalAmongManyActiveCallsLowersTheLimitByOne) {
-  limit_.add_active_calls(kMaxUserCallCount / 2, now_);
-  limit_.record_heavy_refusal(now_);
-  EXPECT_EQ(limit_.get_max_call_count(now_), kMaxUserCallCount - 1);
+TEST_F(CallLimitTest, RefusalsAmongManyServedCallsLowerTheLimitByOneEach) {
+  constexpr int kRefusalCount = 20;
+  limit_.add_active_calls(1000, now_);
+  limit_.add_active_calls(-1000, now_);
+  for (int index = 0; index < kRefusalCount; ++index) limit_.record_heavy_refusal(now_);
+  EXPECT_EQ(limit_.get_max_call_count(now_), kMaxUserCallCount - kRefusalCount);
 }
 
 TEST_F(CallLimitTest, StuckCallsStopCountingAndTheLimitRemains) {
