@@ -26,7 +26,10 @@ bool has_failed_over(const ServerState& server) {
 FailoverWatch::FailoverWatch(ClientState& client, const VolumeState& volume)
     : client_(client), volume_(volume), timer_(client.loop) {
   timer_.start_at(Clock::now() + kConnectionDelay, [this] {
-    timer_.start_at(Clock::now() + kFirstLookupDelay - kConnectionDelay,
+    // A server that has stopped as planned has closed its connections, and handed the volume over.
+    const bool may_have_stopped = volume_.location->standby && server_ != nullptr &&
+                                  server_->channel.get_activity_time() == TimePoint();
+    timer_.start_at(Clock::now() + (may_have_stopped ? 0s : kFirstLookupDelay - kConnectionDelay),
                     [this] { check_location(true); });
     connect_to_standby();
   });
