@@ -74,8 +74,9 @@ def test_mount_waits_for_the_former_primary(cell, start_mount, options):
     assert min(durations_s.values()) >= CATCH_UP_TIMEOUT_S, durations_s
 
 
-def test_held_write_is_not_acknowledged_after_its_only_disk_has_failed(cell, tmp_path, monkeypatch):
-    disk = FaultyDisk(cell, tmp_path, "file-1")
+def try_fail_disk_during_hold(cell, directory, monkeypatch):
+    """Returns the futures of two held calls, or None if the hold may have timed out first."""
+    disk = FaultyDisk(cell, directory, "file-1")
     with monkeypatch.context() as patch:
         patch.setattr(cell, "get_environment", lambda *_, **__: disk.environment)
         firewall = NodeFirewall(cell, "file-1")
@@ -96,8 +97,16 @@ def test_held_write_is_not_acknowledged_after_its_only_disk_has_failed(cell, tmp
         disk.write_settings(sync_errno=errno.EIO)
         cell.run("file", "mkdir", f"{other_name}:/failure", "--timeout", 0.2, status=None)
         wait_until(lambda: disk.count_failures() > 0)
-        if time.monotonic() - start_time >= CATCH_UP_TIMEOUT_S:
-            pytest.skip("the catch-up may have timed out before the disk failed")
+        is_in_time = time.monotonic() - start_time < CATCH_UP_TIMEOUT_S
+    return (mkdir, acknowledgement) if is_in_time else None
+
+
+def test_held_write_is_not_acknowledged_after_its_only_disk_has_failed(
+        client_network, start_cell, tmp_path_factory, monkeypatch):
+    mkdir, acknowledgement = wait_until(
+        lambda: try_fail_disk_during_hold(start_cell(file_servers=2, location_servers=1),
+                                          tmp_path_factory.mktemp("disk"), monkeypatch),
+        timeout_s=120, description="a disk failure within the hold")
     assert mkdir.result().returncode != 0
     with pytest.raises(CallError, match="has failed"):
         acknowledgement.result()
