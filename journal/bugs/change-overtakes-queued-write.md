@@ -13,6 +13,12 @@ A program cannot see which mode it is in. The first independent test closed each
 **Rejected.** Sending each write before it returns is simpler, but costs a round trip for each 4 KiB of a sequential write.
 
 **Cost.** Without the lease, one file gets at most 1 MiB in each round trip, and writes that alternate between files take a round trip each. After a logout, only one open file of a volume buffers writes.
-Mounts without the option are unchanged.
+Mounts without the option are unchanged. Three alternating runs on loopback, on a busy machine, by a user who cannot get the lease:
+
+| | 0.7.0 | Fixed |
+|---|---|---|
+| Writes of 1 MiB, MiB/s | 123, 122, 120 | 120, 123, 126 |
+| Sequential writes of 4 KiB, 1000/s | 24.7, 23.3, 19.5 | 17.4, 17.4, 15.4 |
+| The same, alternating between two files | 22.3, 18.8, 17.9 | 1.2, 1.6, 0.9 |
 
 **Tests.** `test_no_call_overtakes_a_write_without_the_lease`, `test_fsync_reports_a_refused_write_to_another_file`, and the campaign's `leases`, whose first round on 0.7.0 had 16 violations.
