@@ -5,7 +5,6 @@
 #include "base/names.h"
 #include "base/snapshot_labels.h"
 #include "base/units.h"
-#include "cli/backlog_recall.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/release_diff.h"
@@ -31,6 +30,18 @@ Result<> check_error(const pb::Error& error) {
 
 bool is_denied(const auto& result) {
   return !result && result.error().code == ErrorCode::kAccessDenied;
+}
+
+// Clones never wait for a mount with --write-behind, but this read does. So the caller's next call
+// sees all changes that have returned. That call reports a denial itself, and needs no intact root.
+Task<Result<>> recall_backlog(Tool& tool, const pb::VolumeEntry& entry) {
+  pb::GetVolumeInfo::Request request;
+  request.mutable_header()->mutable_view()->set_volume_id(entry.id());
+  auto reply = co_await tool.call<pb::GetVolumeInfo>(entry.server(), request);
+  if (reply || is_denied(reply) || reply.error().code == ErrorCode::kCorrupt) co_return {};
+  if (reply.error().code == ErrorCode::kOutcomeUnknown)
+    reply.error().code = ErrorCode::kUnavailable;
+  co_return std::unexpected(reply.error());
 }
 
 // Anyone with access to a volume can ask while it serves, and an operator also while it does not.
@@ -140,7 +151,7 @@ class TakeSnapshot : public SnapshotCommand {
           entry.name());
     }
     request.set_requires_new_labels(name_.has_value());
-    CO_TRY(co_await recall_backlog(context, entry));
+    CO_TRY(co_await recall_backlog(tool, entry));
     const Result<uint64_t> cloned = co_await take_snapshot(tool, entry, request);
     uint64_t snapshot_id = cloned.value_or(0);
     if (!cloned && cloned.error().code == ErrorCode::kOutcomeUnknown && entry.has_standby()) {
@@ -251,7 +262,7 @@ class DiffVolume : public SnapshotCommand {
     } else if (entry.release_incarnation() == entry.incarnation()) {
       request.set_base_label(fmt::format("{}{}", kReleaseLabelPrefix, entry.release()));
     }
-    CO_TRY(co_await recall_backlog(context, entry));
+    CO_TRY(co_await recall_backlog(tool, entry));
     CO_TRY_ASSIGN(auto reply, co_await tool.call<pb::DiffVolume>(entry.server(), request));
     if (request.base_label().empty() && entry.release() != 0) {
       CO_TRY_ASSIGN(reply, co_await maintenance::compare_with_former_release(tool, entry, reply));

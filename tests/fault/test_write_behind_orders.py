@@ -6,6 +6,7 @@ import fcntl
 import functools
 import os
 import random
+import subprocess
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -122,6 +123,25 @@ def test_fsync_reports_a_refused_write_to_another_file(cell, start_mount):
     finally:
         with contextlib.suppress(OSError):
             os.close(descriptor)
+
+
+@pytest.mark.parametrize("verb, suffix", [("release", ".readonly"), ("snapshot", ".backup")])
+def test_a_command_that_meets_a_silent_server_still_waits_for_the_backlog(
+        client_network, cell, start_mount, verb, suffix):
+    """The pause outlasts 3 s, after which the command once skipped the recall."""
+    volume = cell.create_volume("--server", "file-1")
+    cell.run("volume", "add-replica", volume, "file-2")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume, "--write-behind")
+    with hold_backlog(mount, client_network.drop_packets) as (directory_name, _):
+        with pause_server(cell, "file-1"):
+            command = cell.start_command("volume", verb, volume)
+            time.sleep(3.5)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(1)
+    if command.wait() != 0:  # A slow machine has extended the pause beyond the command's timeout.
+        cell.run("volume", verb, volume)
+    assert cell.read_file(f"{volume}{suffix}:/{directory_name}/link").startswith(b"second version")
 
 
 def test_each_open_descriptor_reports_a_loss(client_network, cell, start_mount):

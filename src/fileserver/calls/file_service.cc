@@ -86,6 +86,10 @@ void FileService::break_release_callbacks(VolumeId volume, Callback on_done) {
   break_callbacks(*state_, {volume, kCurrentRelease}, std::move(on_done));
 }
 
+Result<> FileService::recall_backlog(VolumeId volume, volume::Transaction& transaction) {
+  return recall_volume_lease(*state_, volume, transaction);
+}
+
 void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
   state_->callbacks.set_withdrawn(volume, true);
   break_volume_callbacks(volume, std::move(on_done));

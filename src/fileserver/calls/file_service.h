@@ -13,6 +13,10 @@
 #include "proto/volume.pb.h"
 #include "rpc/server/server.h"
 
+namespace cellfs::volume {
+class Transaction;
+}
+
 namespace cellfs::fileserver {
 
 class VolumeTable;
@@ -46,6 +50,10 @@ class FileService {
   void break_volume_callbacks(VolumeId volume, Callback on_done);
   // Call after a copy has switched to a new release or name.
   void break_release_callbacks(VolumeId volume, Callback on_done = {});
+
+  // Fails with kBusy and kParkedCallDetail while a mount with --write-behind may have changes that
+  // `transaction` lacks, and asks for those.
+  Result<> recall_backlog(VolumeId volume, volume::Transaction& transaction);
 
   // Breaks the volume's callbacks and grants no more.
   void withdraw_callbacks(VolumeId volume, Callback on_done);

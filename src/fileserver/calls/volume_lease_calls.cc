@@ -185,6 +185,28 @@ Result<> record_expiry(volume::Transaction& transaction, HoldTable& holds, const
   return {};
 }
 
+Result<ResolvedView> resolve_read_write_view(ServiceState& state, VolumeId volume) {
+  pb::VolumeView name;
+  name.set_volume_id(std::to_underlying(volume));
+  return state.volumes.resolve_view(name);
+}
+
+Result<> recall_holder(ServiceState& state, VolumeId volume, const ResolvedView& view,
+                       pb::LockRecord& record, const SessionKey& caller) {
+  const LeaseCheck check =
+      check_volume_lease(record, caller, view.copy->incarnation, [&](const SessionKey& holder) {
+        return state.holds.is_lock_holder_alive({volume, kVolumeLeaseInode}, holder, Clock::now(),
+                                                view.find_service_start());
+      });
+  if (!check.live_holder) return {};
+  state.holds.record_volume_recall(volume, *check.live_holder, Clock::now());
+  pb::RecallLease::Request recall;
+  recall.set_volume_id(std::to_underlying(volume));
+  if (const auto holder = state.sessions.find_session(*check.live_holder))
+    holder->send_recall(recall);
+  return make_recall_error();
+}
+
 // Executes the changes of one ApplyChanges, and merges their effects.
 class BatchExecutor {
  public:
@@ -272,19 +294,17 @@ Result<> recall_volume_lease(ReadContext& context) {
   // An operator can release the volume, and first has its holder store the backlog.
   TRY_ASSIGN(const bool has_access, has_volume_access(context.access));
   if (!has_access && !context.call.get_identity().has_role(pb::ROLE_OPERATOR)) return {};
-  const ObjectKey key = context.make_key(kVolumeLeaseInode);
-  const LeaseCheck check = check_volume_lease(
-      record, caller, context.view.copy->incarnation, [&](const SessionKey& holder) {
-        return context.state.holds.is_lock_holder_alive(key, holder, Clock::now(),
-                                                        context.view.find_service_start());
-      });
-  if (!check.live_holder) return {};
-  context.state.holds.record_volume_recall(key.volume, *check.live_holder, Clock::now());
-  pb::RecallLease::Request recall;
-  recall.set_volume_id(std::to_underlying(key.volume));
-  if (const auto holder = context.state.sessions.find_session(*check.live_holder))
-    holder->send_recall(recall);
-  return make_recall_error();
+  return recall_holder(context.state, context.make_key(kVolumeLeaseInode).volume, context.view,
+                       record, caller);
+}
+
+Result<> recall_volume_lease(ServiceState& state, VolumeId volume,
+                             volume::Transaction& transaction) {
+  if (!transaction.get_metadata().has_volume_lease()) return {};
+  TRY_ASSIGN(const ResolvedView view, resolve_read_write_view(state, volume));
+  TRY_ASSIGN(pb::LockRecord record,
+             parse_lock_record(transaction.get_record(volume::RecordTable::kLocks, kRecordId)));
+  return recall_holder(state, volume, view, record, SessionKey{});
 }
 
 Result<> await_volume_lease(MutationContext& context) {
@@ -307,9 +327,7 @@ Result<> await_volume_lease(MutationContext& context) {
 
 void record_expired_volume_leases(ServiceState& state) {
   for (const auto& [key, holder] : state.holds.list_lapsed_volume_holds(Clock::now())) {
-    pb::VolumeView name;
-    name.set_volume_id(std::to_underlying(key.volume));
-    const Result<ResolvedView> view = state.volumes.resolve_view(name);
+    const Result<ResolvedView> view = resolve_read_write_view(state, key.volume);
     if (!view) continue;
     // The next call repeats it after a failure.
     std::ignore = view->copy->volume->mutate_and_wait([&](volume::Transaction& transaction) {

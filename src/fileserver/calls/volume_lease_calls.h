@@ -14,6 +14,9 @@ inline bool has_volume_lease(const ResolvedView& view) {
 
 // Fails with kBusy while another session holds the lease, which it then recalls.
 Result<> recall_volume_lease(ReadContext& context);
+// The same for the server's own `transaction` in `volume`.
+Result<> recall_volume_lease(ServiceState& state, VolumeId volume,
+                             volume::Transaction& transaction);
 // Fails likewise, which parks the mutation. It ends a lease that has expired.
 Result<> await_volume_lease(MutationContext& context);
 // Stores the expiry of leases, which a restart or a move would otherwise undo. It blocks.

@@ -1,3 +1,4 @@
+#include "base/busy_error.h"
 #include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/release.h"
@@ -29,6 +30,7 @@ Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
                           "the restore of volume {} has not added the release's mount points. {}",
                           entry.name(), kUnfinishedRestoreRemedy);
       }
+      TRY(context.files.recall_backlog(VolumeId{entry.id()}, transaction));
       TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
       return transaction.set_label(label, SnapshotId{pin->id()});
     }
@@ -114,7 +116,13 @@ Task<StepResult> release_volume(Context& context, LocalVolume& local,
   CO_TRY_ASSIGN(
       const ScopeGuard permit,
       co_await acquire_job_permit(context, local, entry.job().id(), &SourcePermits::releases));
-  const Result<SnapshotId> snapshot = co_await take_snapshot(context, copy, entry);
+  Result<SnapshotId> snapshot = co_await take_snapshot(context, copy, entry);
+  // After the controller's growing delay, the mount could have its lease again.
+  while (!snapshot && snapshot.error().detail == kParkedCallDetail) {
+    co_await context.loop.sleep_for(kRetryInterval);
+    if (!local.is_job_active(entry.job().id())) co_return std::nullopt;
+    snapshot = co_await take_snapshot(context, copy, entry);
+  }
   if (!snapshot) {
     if (is_transient(snapshot.error())) co_return std::unexpected(snapshot.error());
     co_return make_completion(entry, std::unexpected(snapshot.error()));
