@@ -12,7 +12,6 @@
 #include "auth/openssl.h"
 #include "echo/echo_protocol.h"
 #include "rpc/frame_queue.h"
-#include "rpc/tls/record_cipher.h"
 
 namespace cellfs::echo {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "auth/certificate.h"
+#include "rpc/tls/tls.h"
 
 namespace cellfs::echo {
 

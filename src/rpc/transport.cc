@@ -109,14 +109,14 @@ Result<> Transport::process_record(std::string_view record) {
     has_received_queued_alert_ = true;
     return {};
   }
-  auto result = handshake_->process_record(record, sealed_output_);
-  if (!result) {
+  const Result<bool> is_complete = handshake_->process_record(record, sealed_output_);
+  if (!is_complete) {
     std::ignore = send();  // The alert.
-    return std::unexpected(result.error());
+    return std::unexpected(is_complete.error());
   }
-  if (std::optional<TlsHandshake::Secrets>& secrets = *result) {
-    cipher_.emplace(secrets->send, secrets->receive);
-    channel_binding_ = std::move(secrets->channel_binding);
+  if (*is_complete) {
+    cipher_.emplace(handshake_->get_send_secret(), handshake_->get_receive_secret());
+    channel_binding_ = handshake_->export_channel_binding();
     trace_ = ConnectionTrace::create(channel_binding_);
     if (trace_) enable_receive_timestamps();
     handshake_.reset();

@@ -7,8 +7,7 @@
 #include "rpc/call_trace.h"
 #include "rpc/frame.h"
 #include "rpc/frame_queue.h"
-#include "rpc/tls/client_handshake.h"
-#include "rpc/tls/record_cipher.h"
+#include "rpc/tls/tls.h"
 #include "runtime/event_loop.h"
 
 namespace cellfs::rpc {

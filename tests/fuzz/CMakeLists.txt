@@ -5,8 +5,7 @@ set(parser_sources
     cli/account_file.cc client/disk_cache.cc store/checkpoint_file.cc
     maintenance/afs/converter.cc maintenance/afs/directory.cc
     maintenance/afs/dump_reader.cc maintenance/afs/protection.cc maintenance/pack.cc
-    rpc/tls/client_hello.cc rpc/tls/record_cipher.cc rpc/tls/server_handshake.cc
-    rpc/server/server_connection.cc rpc/server/connection_calls.cc
+    rpc/tls/record_cipher.cc rpc/server/server_connection.cc rpc/server/connection_calls.cc
     rpc/transport.cc store/frame.cc stream/stream.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_executable(parser_fuzzer parser_fuzzer.cc ${parser_sources})
@@ -22,7 +21,7 @@ set(data ${PROJECT_SOURCE_DIR}/tests/data/openafs)
 set(afs_dump_options -seed_inputs=${data}/full.dump,${data}/incremental.dump)
 set(afs_users_options -seed_inputs=${data}/protection.txt)
 foreach(target text stream afs_dump afs_users accounts pack location_log segment checkpoint
-               disk_cache tls_record tls_handshake rpc_frames)
+               disk_cache tls_record rpc_frames)
   add_test(NAME fuzz_${target}
            COMMAND parser_fuzzer -seed=1 -runs=100000 -max_total_time=5 ${${target}_options})
   set_tests_properties(fuzz_${target} PROPERTIES ENVIRONMENT CELLFS_FUZZ_TARGET=${target})

@@ -16,9 +16,7 @@
 #include "maintenance/afs/converter.h"
 #include "maintenance/afs/protection.h"
 #include "maintenance/pack.h"
-#include "rpc/tls/client_hello.h"
 #include "rpc/tls/record_cipher.h"
-#include "rpc/tls/server_handshake.h"
 #include "store/checkpoint_file.h"
 #include "store/encoding.h"
 #include "store/frame.h"
@@ -172,25 +170,6 @@ void fuzz_tls_record(const std::string& input) {
   if (record && !record->empty()) CHECK(!rpc::RecordCipher({}, {}).open_record(*record, plaintext));
 }
 
-// Uses the input as a client's records, as the content of one, and as the body of a ClientHello.
-void fuzz_tls_handshake(const std::string& input) {
-  static const auto context = rpc::ServerTlsContext::create(
-      *auth::issue_server_certificate(*auth::create_certificate_authority("test"), "file-0"));
-  std::ignore = rpc::parse_client_hello(input);
-  const std::string header{SSL3_RT_HANDSHAKE, 3, 3, static_cast<char>(input.size() >> 8),
-                           static_cast<char>(input.size())};
-  for (std::string bytes : {input, header + input}) {
-    const auto handshake = rpc::create_server_handshake(*context);
-    rpc::Buffer output;
-    for (auto record = rpc::find_first_record(bytes); record && !record->empty();
-         record = rpc::find_first_record(bytes.erase(0, record->size()))) {
-      const auto secrets = handshake->process_record(*record, output);
-      if (!secrets) break;
-      CHECK(!secrets->has_value());
-    }
-  }
-}
-
 // Sends the input to a real server on loopback, after a valid login.
 class FrameTarget : public rpc::RpcTest {
  public:
@@ -227,7 +206,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       {"checkpoint", fuzz_checkpoint},
       {"disk_cache", fuzz_disk_cache},
       {"tls_record", fuzz_tls_record},
-      {"tls_handshake", fuzz_tls_handshake},
       {"rpc_frames",
        fuzz_rpc_frames}}.at(std::getenv("CELLFS_FUZZ_TARGET"));
   const google::protobuf::LogSilencer silencer;

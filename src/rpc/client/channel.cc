@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "rpc/client/channel_state.h"
-#include "rpc/tls/client_handshake.h"
+#include "rpc/tls/tls.h"
 
 namespace cellfs::rpc {
 

@@ -29,7 +29,7 @@ void ClientConnection::start_handshake(Result<FileDescriptor> socket) {
   if (!socket) return handle_error(std::move(socket).error());
   transport_.emplace(loop_, *std::move(socket), [this] { request_transfer(); });
   transport_->get_output() = std::move(early_output_);
-  CHECK(transport_->start_handshake(create_client_handshake(*tls_, endpoint_.name, digests_))
+  CHECK(transport_->start_handshake(std::make_unique<TlsHandshake>(*tls_, endpoint_.name, digests_))
             .has_value());
 }
 

@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "rpc/frame.h"
-#include "rpc/tls/client_handshake.h"
+#include "rpc/tls/tls.h"
 #include "sched/parameters.h"
 
 namespace cellfs::rpc {

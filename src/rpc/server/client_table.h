@@ -7,7 +7,7 @@
 #include <unordered_set>
 
 #include "rpc/server/admission.h"
-#include "rpc/tls/client_handshake.h"
+#include "rpc/tls/tls.h"
 
 namespace cellfs::rpc {
 

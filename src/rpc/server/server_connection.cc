@@ -95,7 +95,7 @@ void ServerConnection::run_turn(const Turn& turn) {
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {
   if (!transport_->has_started_handshake()) {
-    TRY(transport_->start_handshake(create_server_handshake(shard_->get_context().tls)));
+    TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
   }
   if (!transport_->has_frame() && transport_->can_receive()) TRY(receive_frames(turn.start_time));
   const Result<> result = process_frames(turn);

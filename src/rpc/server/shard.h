@@ -15,7 +15,6 @@
 #include "rpc/server/load_sample.h"
 #include "rpc/server/server.h"
 #include "rpc/server/turn_scheduler.h"
-#include "rpc/tls/server_handshake.h"
 #include "sched/call_limit.h"
 #include "sched/cpu_gate.h"
 

@@ -1,5 +1,7 @@
 #include "rpc/tls/record_cipher.h"
 
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
 #include "base/bytes.h"
@@ -16,10 +18,17 @@ constexpr size_t kMaxCopiedContentBytes = 2048;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
 
+// HKDF-Expand-Label with an empty context. One HMAC block suffices for these sizes.
 template <size_t kSize>
-std::array<uint8_t, kSize> derive_bytes(const TlsSecret& secret, std::string_view label) {
+std::array<uint8_t, kSize> expand_label(const TrafficSecret& secret, std::string_view label) {
+  std::string info{0, kSize, static_cast<char>(label.size())};
+  info.append(label).append("\0\1"sv);
+  TrafficSecret block;
+  CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), get_bytes(info), info.size(), block.data(),
+             nullptr) != nullptr);
   std::array<uint8_t, kSize> output;
-  std::copy_n(expand_label(secret, label, {}, kSize).bytes.begin(), kSize, output.begin());
+  std::copy_n(block.begin(), kSize, output.begin());
+  OPENSSL_cleanse(block.data(), block.size());
   return output;
 }
 
@@ -35,18 +44,20 @@ Result<std::string_view> find_first_record(std::string_view bytes) {
   return bytes.substr(0, size <= bytes.size() ? size : 0);
 }
 
-RecordCipher::Direction::Direction(const TlsSecret& secret) : secret_(secret) { install_key(); }
+RecordCipher::Direction::Direction(const TrafficSecret& secret) : secret_(secret) { install_key(); }
+
+RecordCipher::Direction::~Direction() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
 void RecordCipher::Direction::install_key() {
-  auto key = derive_bytes<16>(secret_, "key");
+  auto key = expand_label<16>(secret_, "tls13 key");
   cipher_.set_key(key);
   OPENSSL_cleanse(key.data(), key.size());
-  iv_ = derive_bytes<12>(secret_, "iv");
+  iv_ = expand_label<12>(secret_, "tls13 iv");
   sequence_ = 0;
 }
 
 void RecordCipher::Direction::update_key() {
-  secret_ = expand_label(secret_, "traffic upd");
+  secret_ = expand_label<32>(secret_, "tls13 traffic upd");
   install_key();
 }
 
@@ -59,7 +70,7 @@ AesGcm::Nonce RecordCipher::Direction::take_nonce() {
   return nonce;
 }
 
-RecordCipher::RecordCipher(const TlsSecret& send_secret, const TlsSecret& receive_secret,
+RecordCipher::RecordCipher(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
                            uint64_t records_per_key)
     : send_(send_secret), receive_(receive_secret), records_per_key_(records_per_key) {}
 
@@ -72,11 +83,6 @@ void RecordCipher::seal_records(std::string_view plaintext, Buffer& output) {
     }
     seal_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, kMaxRecordContentBytes), output);
   }
-}
-
-void RecordCipher::seal_handshake_records(std::string_view messages, Buffer& output) {
-  for (size_t offset = 0; offset < messages.size(); offset += kMaxRecordContentBytes)
-    seal_record(SSL3_RT_HANDSHAKE, messages.substr(offset, kMaxRecordContentBytes), output);
 }
 
 void RecordCipher::seal_record(uint8_t content_type, std::string_view content, Buffer& output) {
@@ -99,50 +105,38 @@ void RecordCipher::seal_record(uint8_t content_type, std::string_view content, B
   std::ranges::copy(tag, body + content.size() + 1);
 }
 
-Result<RecordCipher::Content> RecordCipher::decrypt_record(std::string_view record,
-                                                           Buffer& output) {
+Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
   if (record.size() < kRecordOverheadBytes || record[0] != SSL3_RT_APPLICATION_DATA) {
-    return make_error(ErrorCode::kCorrupt, "unprotected TLS record after the key exchange");
+    return make_error(ErrorCode::kCorrupt, "unprotected TLS record after the handshake");
   }
   const size_t size = record.size() - kRecordHeaderBytes - kTagBytes;
   if (size > kMaxRecordContentBytes + 1)
     return make_error(ErrorCode::kCorrupt, "a TLS record has {} bytes of plaintext", size);
   const uint8_t* ciphertext = get_bytes(record) + kRecordHeaderBytes;
-  char* plaintext = output.extend(size);
-  output.remove_suffix(size);
+  char* output = plaintext.extend(size);
+  // The bytes join `plaintext` only once they are verified.
+  plaintext.remove_suffix(size);
 
   AesGcm::Tag tag;
   std::copy_n(ciphertext + size, tag.size(), tag.begin());
   if (!receive_.get_cipher().decrypt(receive_.take_nonce(), {get_bytes(record), kRecordHeaderBytes},
-                                     {ciphertext, size}, tag,
-                                     reinterpret_cast<uint8_t*>(plaintext))) {
+                                     {ciphertext, size}, tag, reinterpret_cast<uint8_t*>(output))) {
     return make_error(ErrorCode::kCorrupt, "a TLS record failed authentication");
   }
 
   // The content type is the last byte before the zero padding.
-  const size_t content_size = std::string_view(plaintext, size).find_last_not_of('\0');
-  if (content_size == std::string_view::npos)
-    return make_error(ErrorCode::kCorrupt, "a TLS record has no content type");
-  if (plaintext[content_size] == SSL3_RT_ALERT)
-    return make_error(ErrorCode::kUnavailable, "the peer sent a TLS alert");
-  return Content{static_cast<uint8_t>(plaintext[content_size]), {plaintext, content_size}};
-}
-
-Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
-  TRY_ASSIGN(const Content content, decrypt_record(record, plaintext));
-  if (content.type == SSL3_RT_HANDSHAKE) return handle_handshake_message(content.bytes);
-  if (content.type != SSL3_RT_APPLICATION_DATA)
-    return make_error(ErrorCode::kCorrupt, "unknown TLS content type");
-  plaintext.extend(content.bytes.size());
-  return {};
-}
-
-Result<> RecordCipher::open_handshake_record(std::string_view record, Buffer& messages) {
-  TRY_ASSIGN(const Content content, decrypt_record(record, messages));
-  if (content.type != SSL3_RT_HANDSHAKE || content.bytes.empty())
-    return make_error(ErrorCode::kCorrupt, "expected a TLS handshake message");
-  messages.extend(content.bytes.size());
-  return {};
+  const size_t content_size = std::string_view(output, size).find_last_not_of('\0');
+  switch (content_size != std::string_view::npos ? output[content_size] : 0) {
+    case SSL3_RT_APPLICATION_DATA:
+      plaintext.extend(content_size);
+      return {};
+    case SSL3_RT_HANDSHAKE:
+      return handle_handshake_message({output, content_size});
+    case SSL3_RT_ALERT:
+      return make_error(ErrorCode::kUnavailable, "the peer sent a TLS alert");
+    default:
+      return make_error(ErrorCode::kCorrupt, "unknown TLS content type");
+  }
 }
 
 Result<> RecordCipher::handle_handshake_message(std::string_view message) {

@@ -1,5 +1,5 @@
-// TLS 1.3 record protection (RFC 8446, section 5) for TLS_AES_128_GCM_SHA256. It replaces SSL_read
-// and SSL_write: see journal/rpc-transport.md.
+// TLS 1.3 record protection (RFC 8446, section 5) for TLS_AES_128_GCM_SHA256, after OpenSSL's
+// handshake. It replaces SSL_read and SSL_write: see journal/rpc-transport.md.
 #pragma once
 
 #include <array>
@@ -8,9 +8,10 @@
 #include "base/result.h"
 #include "rpc/buffer.h"
 #include "rpc/tls/aes_gcm.h"
-#include "rpc/tls/key_schedule.h"
 
 namespace cellfs::rpc {
+
+using TrafficSecret = std::array<uint8_t, 32>;
 
 inline constexpr size_t kRecordHeaderBytes = 5;
 inline constexpr size_t kMaxRecordContentBytes = 16 * kKiB;
@@ -25,7 +26,7 @@ class RecordCipher {
   // RFC 8446 allows 2^24.5 records for one key.
   static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
 
-  RecordCipher(const TlsSecret& send_secret, const TlsSecret& receive_secret,
+  RecordCipher(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
                uint64_t records_per_key = kRecordsPerKey);
 
   void prefetch_keys() {
@@ -37,14 +38,11 @@ class RecordCipher {
   // Verifies one whole record, and appends its application data, if any, to `plaintext`.
   [[nodiscard]] Result<> open_record(std::string_view record, Buffer& plaintext);
 
-  // The same two for a cipher with the handshake's secrets, whose records carry only its messages.
-  void seal_handshake_records(std::string_view messages, Buffer& output);
-  [[nodiscard]] Result<> open_handshake_record(std::string_view record, Buffer& messages);
-
  private:
   class Direction {
    public:
-    explicit Direction(const TlsSecret& secret);
+    explicit Direction(const TrafficSecret& secret);
+    ~Direction();
 
     void update_key();
     AesGcm& get_cipher() { return cipher_; }
@@ -55,18 +53,11 @@ class RecordCipher {
     void install_key();
 
     AesGcm cipher_;
-    TlsSecret secret_;
+    TrafficSecret secret_;
     std::array<uint8_t, 12> iv_{};
     uint64_t sequence_ = 0;
   };
 
-  struct Content {
-    uint8_t type;
-    std::string_view bytes;
-  };
-
-  // The content follows the end of `output`, which it joins only if the caller extends that.
-  Result<Content> decrypt_record(std::string_view record, Buffer& output);
   void seal_record(uint8_t content_type, std::string_view content, Buffer& output);
   Result<> handle_handshake_message(std::string_view message);
 

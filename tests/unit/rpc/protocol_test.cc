@@ -70,8 +70,8 @@ TEST_F(ProtocolTest, ClosesAConnectionThatDoesNotSpeakTls) {
 }
 
 TEST(RecordCipherTest, UpdatesItsKeyAtTheRecordLimit) {
-  RecordCipher sender({{1}}, {{2}}, 2);
-  RecordCipher receiver({{2}}, {{1}});
+  RecordCipher sender({1}, {2}, 2);
+  RecordCipher receiver({2}, {1});
   Buffer records;
   for (const char* text : {"a", "b", "c", "d", "e"}) sender.seal_records(text, records);
   Buffer plaintext;
@@ -87,14 +87,14 @@ TEST(RecordCipherTest, UpdatesItsKeyAtTheRecordLimit) {
 
 TEST(RecordCipherTest, RejectsChangedAndReplayedRecords) {
   Buffer record;
-  RecordCipher({{1}}, {{2}}).seal_records("text", record);
+  RecordCipher({1}, {2}).seal_records("text", record);
   Buffer plaintext;
   for (size_t index = 0; index < record.get_size(); ++index) {
     std::string changed(record.get_view());
     changed[index] ^= 1;
-    EXPECT_FALSE(RecordCipher({{2}}, {{1}}).open_record(changed, plaintext)) << index;
+    EXPECT_FALSE(RecordCipher({2}, {1}).open_record(changed, plaintext)) << index;
   }
-  RecordCipher receiver({{2}}, {{1}});
+  RecordCipher receiver({2}, {1});
   EXPECT_OK(receiver.open_record(record.get_view(), plaintext));
   EXPECT_FALSE(receiver.open_record(record.get_view(), plaintext));
   EXPECT_EQ(plaintext.get_view(), "text");

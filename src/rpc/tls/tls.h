@@ -1,4 +1,4 @@
-// The client's side of a TLS 1.3 handshake, on OpenSSL, and the protocol's additions to it.
+// TLS 1.3 handshakes on OpenSSL, without I/O.
 #pragma once
 
 #include <openssl/types.h>
@@ -9,14 +9,15 @@
 #include <mutex>
 #include <string>
 
+#include "auth/certificate.h"
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/ids.h"
-#include "rpc/tls/handshake.h"
+#include "rpc/tls/record_cipher.h"
 
 namespace cellfs::rpc {
 
-// Thread-safe.
+// The contexts are thread-safe.
 class ClientTlsContext {
  public:
   ClientTlsContext(std::shared_ptr<SSL_CTX> handle, std::string_view authority_pem)
@@ -35,6 +36,12 @@ class ClientTlsContext {
   mutable std::future<std::string> pending_pem_;
   Path authority_file_;
   dev_t authority_device_ = 0;
+};
+
+struct ServerTlsContext {
+  static Result<ServerTlsContext> create(const auth::CertifiedKey& certificate);
+
+  std::shared_ptr<SSL_CTX> handle;
 };
 
 enum class Digest : uint64_t {};
@@ -57,8 +64,28 @@ inline constexpr std::string_view kBusyAlert("\x15\3\3\0\2\2\x31", 7);
 // The warning user_canceled. Before the ServerHello, it means that the handshake is queued.
 inline constexpr std::string_view kQueuedAlert("\x15\3\3\0\2\1\x5a", 7);
 
-std::unique_ptr<TlsHandshake> create_client_handshake(const ClientTlsContext& context,
-                                                      const std::string& server_name,
-                                                      const ClientDigests& digests);
+class TlsHandshake {
+ public:
+  TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
+               const ClientDigests& digests);
+  explicit TlsHandshake(const ServerTlsContext& context);
+  ~TlsHandshake();
+
+  // Takes one record from the peer (none, to start a client) and appends the answer to `output`,
+  // also on failure. Returns whether the handshake is complete.
+  Result<bool> process_record(std::string_view record, Buffer& output);
+
+  // These need a complete handshake.
+  const TrafficSecret& get_send_secret() const;
+  const TrafficSecret& get_receive_secret() const;
+  std::string export_channel_binding() const;
+
+  struct State;
+
+ private:
+  explicit TlsHandshake(SSL_CTX* context);
+
+  std::unique_ptr<State> state_;
+};
 
 }  // namespace cellfs::rpc

@@ -1,4 +1,4 @@
-#include "rpc/tls/client_handshake.h"
+#include "rpc/tls/tls.h"
 
 #include <openssl/err.h>
 #include <openssl/sha.h>
@@ -11,10 +11,25 @@
 #include <cstring>
 #include <vector>
 
+#include "auth/key.h"
 #include "auth/openssl.h"
 #include "rpc/client/channel.h"
 
 namespace cellfs::rpc {
+
+struct TlsHandshake::State {
+  ~State() {
+    OPENSSL_cleanse(send_secret.data(), send_secret.size());
+    OPENSSL_cleanse(receive_secret.data(), receive_secret.size());
+  }
+
+  auth::OpenSslPointer<SSL, SSL_free> ssl;
+  TrafficSecret send_secret{};
+  TrafficSecret receive_secret{};
+  size_t secret_count = 0;
+  ClientDigests digests;
+};
+
 namespace {
 
 constexpr Duration kAuthorityReadInterval = 1s;
@@ -40,15 +55,8 @@ constexpr unsigned kClientDigestsExtension = 0xff43;  // From the range for priv
 
 using Certificate = auth::OpenSslPointer<X509, X509_free>;
 
-// What OpenSSL's callbacks read and write.
-struct HandshakeState {
-  ClientDigests digests;
-  TlsHandshake::Secrets secrets;
-  size_t secret_count = 0;
-};
-
-HandshakeState& get_state(const SSL* ssl) {
-  return *static_cast<HandshakeState*>(SSL_get_app_data(ssl));
+TlsHandshake::State& get_state(const SSL* ssl) {
+  return *static_cast<TlsHandshake::State*>(SSL_get_app_data(ssl));
 }
 
 // OpenSSL 3.0 reveals traffic secrets only as key log lines: "LABEL CLIENT_RANDOM SECRET".
@@ -56,8 +64,9 @@ void capture_secret(const SSL* ssl, const char* line) {
   const std::string_view text = line;
   const bool is_from_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
   if (!is_from_server && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  HandshakeState& state = get_state(ssl);
-  auto& secret = (is_from_server ? state.secrets.receive : state.secrets.send).bytes;
+  TlsHandshake::State& state = get_state(ssl);
+  const bool is_sent = is_from_server == (SSL_is_server(ssl) == 1);
+  TrafficSecret& secret = is_sent ? state.send_secret : state.receive_secret;
   size_t size = 0;
   CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1,
                               '\0') == 1);
@@ -73,8 +82,8 @@ int add_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char** data,
 }
 
 // RecordCipher implements only this version and cipher suite.
-std::shared_ptr<SSL_CTX> create_context() {
-  SSL_CTX* context = SSL_CTX_new(TLS_client_method());
+std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
+  SSL_CTX* context = SSL_CTX_new(method);
   CHECK(context != nullptr);
   CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   CHECK(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1);
@@ -82,8 +91,10 @@ std::shared_ptr<SSL_CTX> create_context() {
   CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   CHECK(SSL_CTX_add_custom_ext(context, kClientDigestsExtension, SSL_EXT_CLIENT_HELLO,
                                add_client_digests, nullptr, nullptr, nullptr, nullptr) == 1);
+  // A ticket would consume a sequence number that RecordCipher then uses again.
+  CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_keylog_callback(context, capture_secret);
   return {context, SSL_CTX_free};
 }
@@ -120,60 +131,12 @@ std::unexpected<Error> make_handshake_error(const SSL* ssl) {
                     reason != nullptr ? reason : "closed by the peer");
 }
 
-class ClientHandshake final : public TlsHandshake {
- public:
-  ClientHandshake(const ClientTlsContext& context, const std::string& server_name,
-                  const ClientDigests& digests)
-      : state_{.digests = digests}, ssl_(SSL_new(context.get_handle().get())) {
-    CHECK(ssl_ != nullptr);
-    SSL_set_app_data(ssl_.get(), &state_);
-    SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-    SSL_set_connect_state(ssl_.get());
-    X509_VERIFY_PARAM* parameters = SSL_get0_param(ssl_.get());
-    X509_VERIFY_PARAM_set_hostflags(
-        parameters, X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
-    // OpenSSL skips the check for an empty or invalid name, and lets a leading dot match every
-    // subdomain. Those get a name that matches nothing.
-    if (server_name.empty() || server_name.starts_with('.') ||
-        X509_VERIFY_PARAM_set1_host(parameters, server_name.data(), server_name.size()) != 1) {
-      CHECK(X509_VERIFY_PARAM_set1_host(parameters, "invalid server name", 0) == 1);
-    }
-  }
-
-  Result<std::optional<Secrets>> process_record(std::string_view record, Buffer& output) override {
-    SSL* ssl = ssl_.get();
-    BIO_write(SSL_get_rbio(ssl), record.data(), record.size());
-    ERR_clear_error();
-    const int status = SSL_get_error(ssl, SSL_do_handshake(ssl));
-    if (const size_t size = BIO_ctrl_pending(SSL_get_wbio(ssl)); size > 0) {
-      BIO_read(SSL_get_wbio(ssl), output.extend(size), size);
-    }
-    if (status == SSL_ERROR_WANT_READ) return std::nullopt;
-    if (status != SSL_ERROR_NONE) return make_handshake_error(ssl);
-    CHECK(state_.secret_count == 2);
-    state_.secrets.channel_binding = export_channel_binding();
-    return std::move(state_.secrets);
-  }
-
- private:
-  std::string export_channel_binding() const {
-    std::string binding(32, '\0');
-    CHECK(SSL_export_keying_material(ssl_.get(), reinterpret_cast<uint8_t*>(binding.data()),
-                                     binding.size(), kChannelBindingLabel.data(),
-                                     kChannelBindingLabel.size(), nullptr, 0, 0) == 1);
-    return binding;
-  }
-
-  HandshakeState state_;
-  auth::OpenSslPointer<SSL, SSL_free> ssl_;
-};
-
 }  // namespace
 
 Result<std::shared_ptr<ClientTlsContext>> create_client_tls_context(
     std::string_view authority_pem) {
   TRY_ASSIGN(const auto authorities, parse_certificates(authority_pem));
-  auto context = create_context();
+  auto context = create_context(TLS_client_method());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   for (const Certificate& authority : authorities) {
     CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
@@ -207,6 +170,18 @@ std::shared_ptr<SSL_CTX> ClientTlsContext::get_handle() const {
   return handle_;
 }
 
+Result<ServerTlsContext> ServerTlsContext::create(const auth::CertifiedKey& certificate) {
+  TRY_ASSIGN(const auto certificates, parse_certificates(certificate.certificate_pem));
+  TRY_ASSIGN(const auth::Key key, auth::parse_private_key(certificate.private_key_pem));
+  auto context = create_context(TLS_server_method());
+  if (SSL_CTX_use_cert_and_key(context.get(), certificates[0].get(), key.get(), nullptr, 1) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the server's private key does not match its certificate");
+  }
+  return ServerTlsContext{std::move(context)};
+}
+
 ClientDigests ClientDigests::compute(PrincipalId user, SessionId session, std::string_view token) {
   const auto name = fmt::format("{}/{}", std::to_underlying(user), std::to_underlying(session));
   return {session != SessionId{} ? compute_digest(name) : Digest{}, compute_digest(token)};
@@ -224,10 +199,59 @@ ClientDigests ClientDigests::extract(std::string_view client_hello) {
   return digests;
 }
 
-std::unique_ptr<TlsHandshake> create_client_handshake(const ClientTlsContext& context,
-                                                      const std::string& server_name,
-                                                      const ClientDigests& digests) {
-  return std::make_unique<ClientHandshake>(context, server_name, digests);
+TlsHandshake::TlsHandshake(SSL_CTX* context) : state_(std::make_unique<State>()) {
+  state_->ssl.reset(SSL_new(context));
+  CHECK(state_->ssl != nullptr);
+  SSL_set_app_data(state_->ssl.get(), state_.get());
+  SSL_set_bio(state_->ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+}
+
+TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
+                           const ClientDigests& digests)
+    : TlsHandshake(context.get_handle().get()) {
+  state_->digests = digests;
+  SSL_set_connect_state(state_->ssl.get());
+  X509_VERIFY_PARAM* parameters = SSL_get0_param(state_->ssl.get());
+  X509_VERIFY_PARAM_set_hostflags(
+      parameters, X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  // OpenSSL skips the check for an empty or invalid name, and lets a leading dot match every
+  // subdomain. Those get a name that matches nothing.
+  if (server_name.empty() || server_name.starts_with('.') ||
+      X509_VERIFY_PARAM_set1_host(parameters, server_name.data(), server_name.size()) != 1) {
+    CHECK(X509_VERIFY_PARAM_set1_host(parameters, "invalid server name", 0) == 1);
+  }
+}
+
+TlsHandshake::TlsHandshake(const ServerTlsContext& context) : TlsHandshake(context.handle.get()) {
+  SSL_set_accept_state(state_->ssl.get());
+}
+
+TlsHandshake::~TlsHandshake() = default;
+
+Result<bool> TlsHandshake::process_record(std::string_view record, Buffer& output) {
+  SSL* ssl = state_->ssl.get();
+  BIO_write(SSL_get_rbio(ssl), record.data(), record.size());
+  ERR_clear_error();
+  const int status = SSL_get_error(ssl, SSL_do_handshake(ssl));
+  if (const size_t size = BIO_ctrl_pending(SSL_get_wbio(ssl)); size > 0) {
+    BIO_read(SSL_get_wbio(ssl), output.extend(size), size);
+  }
+  if (status == SSL_ERROR_WANT_READ) return false;
+  if (status != SSL_ERROR_NONE) return make_handshake_error(ssl);
+  CHECK(state_->secret_count == 2);
+  return true;
+}
+
+const TrafficSecret& TlsHandshake::get_send_secret() const { return state_->send_secret; }
+const TrafficSecret& TlsHandshake::get_receive_secret() const { return state_->receive_secret; }
+
+std::string TlsHandshake::export_channel_binding() const {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  std::string binding(32, '\0');
+  CHECK(SSL_export_keying_material(state_->ssl.get(), reinterpret_cast<uint8_t*>(binding.data()),
+                                   binding.size(), kLabel.data(), kLabel.size(), nullptr, 0,
+                                   0) == 1);
+  return binding;
 }
 
 }  // namespace cellfs::rpc
