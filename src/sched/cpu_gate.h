@@ -63,7 +63,8 @@ class CpuGate {
   void update_heavy_share(TimePoint now);
 
   FairQueue::Flow maintenance_flow_{kMaintenanceLoopShare};
-  FairQueue queue_{kLoopBurst / 1ns};
+  // Hundreds of heavy users who begin together are all light until they have spent their savings.
+  FairQueue queue_{kLoopBurst / 1ns, FairQueue::Order::kUsage};
   Budget light_;
   Budget total_;
   double heavy_share_ = 1;

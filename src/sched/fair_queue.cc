@@ -49,11 +49,12 @@ void FairQueue::update_flow(Flow& flow) {
 }
 
 void FairQueue::insert_flow(Flow& flow) {
-  // A flow with savings precedes all that have not waited long enough to save a whole burst.
-  // Thousands of backlogged flows can all have some savings, so a light one precedes those too.
-  const int64_t start_time = flow.finish_time_ - burst_;
-  flow.start_time_ =
-      start_time < virtual_time_ ? virtual_time_ - (is_light(flow) ? 2 : 1) * burst_ : start_time;
+  flow.start_time_ = std::max(flow.finish_time_, virtual_time_) - burst_;
+  if (order_ == Order::kArrival && flow.start_time_ < virtual_time_) {
+    // A flow with savings precedes all that have not waited long enough to save a whole burst.
+    // Thousands of backlogged flows can all have some savings, so a light one precedes those too.
+    flow.start_time_ = virtual_time_ - (is_light(flow) ? 2 : 1) * burst_;
+  }
   flows_.insert(flow);
 }
 

@@ -54,9 +54,14 @@ class FairQueue {
     bool is_suspended_ = false;
   };
 
-  // A flow that uses less than its share saves up to `burst`. Flows with savings are served in
-  // arrival order, light ones first, before all others.
-  explicit FairQueue(int64_t burst) : burst_(burst) {}
+  // Among the flows with savings.
+  enum class Order {
+    kArrival,  // Light ones first.
+    kUsage,    // The largest savings first.
+  };
+
+  // A flow that uses less than its share saves up to `burst`, and precedes those without savings.
+  explicit FairQueue(int64_t burst, Order order = Order::kArrival) : burst_(burst), order_(order) {}
 
   void push(Flow& flow, Entry& entry, TimePoint expiry_time = TimePoint::max());
   // Lets the queued `entry` precede the others of its flow.
@@ -101,6 +106,7 @@ class FairQueue {
   void set_finish_time(Flow& flow, int64_t time);
 
   int64_t burst_;
+  Order order_;
   int64_t virtual_time_ = 0;
   int64_t total_cost_ = 0;
   int64_t undivided_cost_ = 0;  // The part of it that has not advanced the virtual time yet.

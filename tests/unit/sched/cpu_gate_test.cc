@@ -57,6 +57,20 @@ TEST_F(CpuGateTest, LightUserWaitsOnlyForTheBacklogOfLightUsers) {
   EXPECT_EQ(admission ? &admission->entry : nullptr, &light_user);
 }
 
+TEST_F(CpuGateTest, UserWhoHasUsedLessPassesFirstAlthoughBothHaveSavings) {
+  auto& [earlier_user, later_user] = users_;
+  // Both are light after the first usage, and neither is after the second.
+  for (const Duration usage : {kLoopBurst / 8, 3 * kLoopBurst / 4}) {
+    gate_.record_usage(earlier_user.flow, usage + kTurnDuration);
+    gate_.record_usage(later_user.flow, usage);
+    for (User& user : users_) add_user(user);
+    for (const User* expected_user : {&later_user, &earlier_user}) {
+      const auto admission = gate_.pop_admission(now_);
+      EXPECT_EQ(admission ? &admission->entry : nullptr, expected_user);
+    }
+  }
+}
+
 TEST_F(CpuGateTest, HeavyUserLeavesIdleTimeOnlyWhileLightCallsAreLate) {
   add_user(users_[0]);
   EXPECT_NEAR(run_for(1s, kTargetLoopDelay), 1, 0.01);
