@@ -219,6 +219,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of delegated locks, extents and prefetch](independent-test-of-locks-and-prefetch.md)
 - [The independent test of shares, restores, job tokens and the gateway](independent-test-of-user-features.md)
 - [The independent test of the manual](independent-test-of-the-manual.md)
+- [The independent test of the access fixes](independent-test-of-access-fixes.md)
 
 ## Bugs
 

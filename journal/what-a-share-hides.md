@@ -18,6 +18,7 @@ The line is now `l` on the root (`may_inspect_volume`). The options were reasone
 | **`df` shows no quota. The mount of a writer gets the remainder, capped at 256 MiB** | Chosen. The request names the file, so a reader gets nothing |
 
 A writer can still measure the remainder by filling it. A mount of 0.7.0 takes the hidden quota for none, so a colleague's `EDQUOT` can arrive at `close`.
+The [independent test](independent-test-of-access-fixes.md) found that it could also hang, and that a reader did get the remainder.
 
 ## Snapshots
 

@@ -14,3 +14,6 @@ and answers anybody who has rights on the inode. It cannot examine a target in a
 **Rejected.** Treating every removed directory with an ACL of its own as closed: a share that is removed, recreated and shared again would come back with every file 0600.
 
 **Test.** `test_restore_into_a_recreated_directory_reopens_nothing` and the three that follow it.
+
+**Follow-up.** In another volume, the first fix covered only a private mode. The independent test found that the files of an unshared directory or a drop box were still opened.
+See `test_merge_into_another_volume_keeps_a_closed_directory_closed`.

@@ -63,6 +63,15 @@ Task<Result<std::optional<pb::Acl>>> find_restricted_acl(FileContext& context, c
   co_return acl;
 }
 
+// Whether it keeps out somebody whom a share above it would admit.
+Task<Result<bool>> is_closed_directory(FileContext& context, const Status& directory) {
+  if (auth::is_private_directory(directory.attributes)) co_return true;
+  CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, {get_address(directory), "."}));
+  const auth::AclEntries entries = auth::get_acl_entries(acl);
+  co_return std::ranges::any_of(entries, &auth::AclEntry::is_negative) ||
+      auth::blocks_share(entries, auth::kAnyUserGroup);
+}
+
 // Returns the file's size if there is no further hole or data.
 Task<Result<uint64_t>> seek_file(FileContext& context, const Status& file, uint64_t start,
                                  bool seeks_hole) {
@@ -182,9 +191,11 @@ Task<Result<>> SnapshotRestorer::restore_item(Item item) {
   } else if (type != pb::FILE_TYPE_DIRECTORY) {
     result = co_await restore_file(item);
   } else if (const auto created = co_await create_directory(item)) {
-    const bool is_exposed = !created->is_new && !created->is_private &&
-                            created->address.view.volume != item.source.view.volume &&
-                            auth::is_private_directory(item.source.attributes);
+    bool is_exposed = false;
+    if (!created->is_new && !created->is_private &&
+        created->address.view.volume != item.source.view.volume) {
+      CO_TRY_ASSIGN(is_exposed, co_await is_closed_directory(context_, item.source));
+    }
     pending_directories_.push_back({.source = item.source,
                                     .target = {created->address, ""},
                                     .path = item.path,

@@ -44,7 +44,7 @@ class SnapshotRestorer {
     Path path;
     bool is_merge = false;
     bool is_in_new_directory = false;
-    // A private ancestor was merged with an open directory that its server cannot examine.
+    // A closed ancestor was merged with an open directory that its server cannot examine.
     bool needs_private_mode = false;
   };
 

@@ -341,6 +341,27 @@ def test_restore_by_an_administrator_to_a_new_path_reopens_nothing(cell, users, 
             if can_read(ben, f"{volume}:/copy/{name}")] == ["text"]
 
 
+@pytest.mark.parametrize("restriction", ["barrier", "drop box"])
+def test_merge_into_another_volume_keeps_a_closed_directory_closed(cell, users, restriction):
+    ada, ben = users
+    cell.run("volume", "create", "project", "--owner", "ada")
+    names = ["keys/key", "keys/old/key", "notes/text"]
+    for name in names:
+        ada.write_file(f"user.ada:/paper/{name}", b"text")
+        ada.write_file(f"project:/copy/{name}.new", b"text")
+    if restriction == "drop box":
+        ada.run("acl", "set", "user.ada:/paper/keys", "ben", "li")
+    for path in "user.ada:/paper", "project:/copy":
+        ada.run("share", path, "ben", "read")
+    if restriction == "barrier":
+        ada.run("unshare", "user.ada:/paper/keys", "ben")
+    ada.run("volume", "snapshot", "user.ada", "old")
+    ada.run("file", "restore", "user.ada:/paper", "project:/copy")
+    assert [ada.read_file(f"project:/copy/{name}") for name in names] == [b"text"] * 3
+    for top in "user.ada:/paper", "project:/copy":
+        assert [name for name in names if can_read(ben, f"{top}/{name}")] == ["notes/text"]
+
+
 def test_restored_private_tree_keeps_its_modes(users, home):
     ada, _ = users
     ada.write_file("user.ada:/paper/keys/script", b"text")

@@ -7,9 +7,11 @@ import re
 import pytest
 
 from support.cell import wait_until
+from support.checkpoints import wait_for_checkpoint
 from support.colleagues import can_read, create_colleagues, list_acl
 from support.mount import expect_errno, run_program
 from support.raw_calls import call_method
+from support.volumes import damage_largest_table, list_snapshot_names, put_random_tree
 
 PAPER = "user.ada:/work/paper"
 
@@ -231,7 +233,7 @@ def test_colleague_does_not_learn_the_names_of_snapshots(cell, users, start_moun
     ada.run("volume", "snapshot", "user.ada", "before-resignation")
     [version] = ben.run_json("file", "versions", f"{PAPER}/figures/plot")
     name = version["snapshot"]
-    assert re.fullmatch(r"snapshot@[-\d]+T000000Z", name)  # The oldest one shows only its day.
+    assert re.fullmatch(r"snapshot@[-\d]+T000000Z-\d+", name)  # The oldest shows only its day.
     assert [row["name"] for row in ben.run_json("volume", "list-snapshots", "user.ada")] == [name]
     old_files = start_mount(cell, "user.ada", token_file=ben.token).path / "OldFiles"
     assert os.listdir(old_files) == [name]
@@ -299,6 +301,42 @@ def test_colleague_sees_the_snapshots_in_which_the_share_changed(cell, users, tm
     assert changes.count("inodes:") == 2  # `figures`, and the end of the page.
 
 
+def test_name_of_an_expired_snapshot_does_not_pass_to_another(users):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "read")
+    for name in "first", "second":
+        ada.write_file(f"{PAPER}/text", name.encode())
+        ada.run("volume", "snapshot", "user.ada", name)
+    oldest_name = ben.run_json("file", "versions", f"{PAPER}/text")[-1]["snapshot"]
+    ada.run("volume", "delete-snapshot", "user.ada", "first")
+    result = ben.run("file", "restore", f"{PAPER}/text", "user.ben:/text", "--snapshot",
+                     oldest_name, status=1)
+    assert b"does not exist" in result.stderr
+
+
+def test_colleague_reads_snapshots_from_before_a_loss_of_metadata(cell, users, tmp_path):
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "read")
+    ada.run("volume", "snapshot", "user.ada", "first")
+    ada.write_file(f"{PAPER}/figures/plot", b"second")
+    cell.run("volume", "snapshot", "user.ada")
+    put_random_tree(cell, tmp_path / "tree", "user.ada:/tree", 2000, max_bytes=10)
+    wait_for_checkpoint(cell, "file-0")
+    cell.run("server", "stop", "file-0")
+    damage_largest_table(cell, "file-0")
+    for command in ("start", "restart"):
+        cell.run("server", command, "file-0")
+        cell.run("check", "run", status=None)
+    assert "repair" in list_snapshot_names(cell, "user.ada")
+    ada.write_file(f"{PAPER}/figures/plot", b"the third")
+    ada.run("volume", "snapshot", "user.ada", "third")
+
+    versions = ben.run_json("file", "versions", f"{PAPER}/figures/plot", "--timeout", 30)
+    assert [row["size"] for row in versions] == [
+        len("the third"), len("second"), len("work/paper/figures/plot")]
+    assert ben.read_file("user.ada.backup:/work/paper/figures/plot") == b"second"
+
+
 def test_ordinary_programs_work_for_a_colleague(cell, users, start_mount, tmp_path):
     ada, ben, _ = users
     ada.run("share", PAPER, "ben", "write")
@@ -327,3 +365,61 @@ def test_colleague_gets_the_quota_error_from_write(cell, users, start_mount):
                 file.write(bytes(1 << 16))
     message = ben.run("file", "put", "-", f"{PAPER}/large", stdin=bytes(1 << 20), status=1).stderr
     assert b"the volume's quota is exhausted" in message
+
+
+def read_number(reply, field):
+    match = re.search(rf"\b{field}: (\d+)", reply)
+    return int(match[1]) if match else 0
+
+
+@pytest.fixture
+def call_home(cell, users):
+    """Calls a method on the home, which has a quota of 1 MiB, in one session for each user."""
+    cell.run("volume", "set", "user.ada", "--quota", "1M")
+    volume_id = cell.run_json("volume", "show", "user.ada")["id"]
+    fields = f"view {{ volume_id: {volume_id} }} requests_callback: true"
+    return lambda user, method, request="", header="": call_method(
+        cell, user.token, "file-0", method, f"header {{ {fields} {header} }} {request}")
+
+
+def test_only_a_writer_learns_the_remaining_quota_from_a_lock(users, call_home):
+    ada, ben, cleo = users
+    ada.run("share", PAPER, "ben", "read")
+    inode = ada.run_json("file", "stat", f"{PAPER}/figures/plot")["inode"]
+
+    def lock_file(user):
+        request = f"inode: {inode} lock {{ kind: LOCK_KIND_FLOCK mode: LOCK_MODE_SHARED }}"
+        return read_number(call_home(user, "SetLock", request), "available_bytes")
+
+    def release_locks(user):
+        reply = call_home(user, "SetLock", header=f"released_locks {{ inode: {inode} }}")
+        return read_number(reply, "available_bytes")
+
+    available_bytes = lock_file(ada)
+    assert 0 < available_bytes < 1 << 20
+    assert [lock_file(ben), release_locks(ben), release_locks(cleo)] == [0, 0, 0]
+    ada.run("share", PAPER, "ben", "write")
+    assert [lock_file(ben), release_locks(ben)] == [available_bytes] * 2
+    ada.run("unshare", PAPER, "ben")
+    assert release_locks(ben) == 0
+
+
+def test_mount_of_0_7_gets_the_same_remaining_quota_from_both_calls(cell, users, start_mount,
+                                                                    call_home):
+    """It computes the remainder from the quota and the total, and retries while they disagree."""
+    ada, ben, _ = users
+    ada.run("share", PAPER, "ben", "write")
+    inode = ada.run_json("file", "stat", f"{PAPER}/figures/plot")["inode"]
+    assert "quota_bytes" not in call_home(ben, "GetVolumeInfo")
+    reply = call_home(ben, "WriteFile", f'inode: {inode} data: "text"')
+    info = call_home(ben, "GetVolumeInfo")
+    assert (read_number(info, "quota_bytes") - read_number(info, "used_bytes")
+            == read_number(reply, "available_bytes") > 0)
+    assert read_number(info, "quota_bytes") != 1 << 20
+
+    paper = start_mount(cell, "user.ada", token_file=ben.token).path / "work/paper"
+    before = os.statvfs(paper)
+    (paper / "text").write_text("text")
+    assert os.statvfs(paper) == before
+    ada.run("share", PAPER, "ben", "read")
+    assert "quota_bytes" not in call_home(ben, "GetVolumeInfo")

@@ -21,6 +21,7 @@ using volume::InodePtr;
 
 constexpr Rights kReadRights = auth::kReadRight | auth::kLookupRight;
 constexpr Rights kDataRights = auth::kReadRight | auth::kWriteRight | auth::kLockRight;
+constexpr Rights kChangeRights = auth::kWriteRight | auth::kInsertRight | auth::kDeleteRight;
 
 // Backup hosts can dump every volume, so denying them reads would protect nothing.
 Rights get_role_rights(const auth::Identity& identity) {
@@ -95,6 +96,7 @@ Result<Rights> AccessChecker::get_rights(const Inode& inode) {
     TRY_ASSIGN(const Rights live_rights, get_live_rights(inode));
     rights = auth::add_implied_rights(rights) & auth::add_implied_rights(live_rights);
   }
+  if ((rights & kChangeRights) != 0) writable_inode_ = get_inode_id(inode);
   return auth::drop_implied_rights(rights | role_rights);
 }
 
@@ -135,6 +137,15 @@ Result<bool> AccessChecker::may_inspect_volume() {
   TRY_ASSIGN(const Rights rights,
              (live_ != nullptr ? live_ : this)->get_directory_rights(kRootInode));
   return (rights & auth::kLookupRight) != 0;
+}
+
+Result<bool> AccessChecker::may_change(InodeId inode) {
+  if (inode == InodeId{}) return false;
+  const Result<InodePtr> node = source_.get_inode(inode);
+  const Result<Rights> rights = node ? get_rights(**node) : std::unexpected(node.error());
+  if (!rights && rights.error().code == ErrorCode::kWouldBlock)
+    return std::unexpected(rights.error());
+  return (rights.value_or(0) & kChangeRights) != 0;
 }
 
 Error AccessChecker::redact_error(Error error) {

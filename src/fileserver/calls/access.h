@@ -41,6 +41,10 @@ class AccessChecker {
   // Whether the caller may learn what concerns the whole volume: its quota, totals and activity.
   // Passing through the root, on the way to a share, does not suffice.
   Result<bool> may_inspect_volume();
+  // Whether the caller may write `inode`, or add or remove its names. False if it does not exist.
+  Result<bool> may_change(InodeId inode);
+  // The last inode on which get_rights has found such a right, or 0.
+  InodeId get_writable_inode() const { return writable_inode_; }
   // Replaces `error` for a caller without any access, to whom it would reveal which inodes exist,
   // and keeps the quota from one who may not inspect the volume.
   Error redact_error(Error error);
@@ -73,6 +77,7 @@ class AccessChecker {
   InodeSource& source_;
   AccessChecker* live_;
   bool reads_snapshot_;
+  InodeId writable_inode_{};
   // The last result of get_directory_rights, which serves all entries of a listing.
   InodeId memoized_directory_{};
   auth::Rights memoized_rights_ = 0;

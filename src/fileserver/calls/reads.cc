@@ -99,12 +99,25 @@ Result<> add_extra_listings(ReadContext& context, const pb::ListDirectory::Reque
 // A writer learns of a nearly exhausted quota in any case, and its mount must not buffer beyond it.
 Result<> reveal_available_bytes(ReadContext& context, InodeId written_inode, uint64_t quota_bytes,
                                 uint64_t used_bytes, pb::GetVolumeInfo::Reply& reply) {
-  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(written_inode));
-  TRY(context.access.require_rights(*inode, auth::kWriteRight));
-  reply.set_available_bytes(
+  const bool names_inode = written_inode != InodeId{};
+  if (!names_inode) {
+    const auto session = context.state.sessions.find_session(get_session_key(context.call));
+    if (session) written_inode = session->get_writable_inode();
+  }
+  TRY_ASSIGN(const bool is_writer, context.access.may_change(written_inode));
+  if (!is_writer) return {};
+  const uint64_t available_bytes =
       quota_bytes == 0
           ? UINT64_MAX
-          : std::min(quota_bytes - std::min(quota_bytes, used_bytes), kMaxRevealedAvailableBytes));
+          : std::min(quota_bytes - std::min(quota_bytes, used_bytes), kMaxRevealedAvailableBytes);
+  if (names_inode) {
+    reply.set_available_bytes(available_bytes);
+  } else if (available_bytes < kMaxRevealedAvailableBytes) {
+    // A mount of 0.7.0 names no inode, and knows only these fields. If they contradict a mutation's
+    // reply, a page fault at the quota never ends.
+    reply.mutable_settings()->set_quota_bytes(kMaxRevealedAvailableBytes);
+    reply.set_used_bytes(kMaxRevealedAvailableBytes - available_bytes);
+  }
   return {};
 }
 
@@ -375,10 +388,9 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
     reply.set_is_usage_hidden(true);
     if (kind == pb::VIEW_KIND_SNAPSHOT)
       return list_visible_snapshots(context, *info.metadata, *reply.mutable_snapshots());
-    if (request.written_inode() == 0) return {};
-    return ignore_inode_error(reveal_available_bytes(context, InodeId{request.written_inode()},
-                                                     info.metadata->settings().quota_bytes(),
-                                                     used_bytes, reply));
+    if (kind != pb::VIEW_KIND_READ_WRITE) return {};
+    return reveal_available_bytes(context, InodeId{request.written_inode()},
+                                  info.metadata->settings().quota_bytes(), used_bytes, reply);
   }
   reply.set_volume_version(info.usage.version);
   reply.set_used_bytes(used_bytes);

@@ -105,6 +105,10 @@ class Session {
   TimePoint get_use_time(VolumeId volume) const {
     return used_volume_ == volume ? use_time_.load() : TimePoint::min();
   }
+  // The last inode that a caller without may_inspect_volume could change. It may be in any volume,
+  // and the right may have ended, so it only tells AccessChecker::may_change which inode to check.
+  void set_writable_inode(InodeId id) { writable_inode_.store(id, std::memory_order_relaxed); }
+  InodeId get_writable_inode() const { return writable_inode_.load(std::memory_order_relaxed); }
   void mark_callback_required() { has_required_callback_ = true; }
   // Whether the client may have cached part of a read-write volume without a LeaseRecord.
   bool has_unrecorded_lease() const { return has_unrecorded_lease_; }
@@ -187,6 +191,7 @@ class Session {
   std::atomic<uint64_t> abandoned_sequence_ = 0;
   std::atomic<uint64_t> identity_digest_ = 0;
   std::atomic<int> pending_move_count_ = 0;
+  std::atomic<InodeId> writable_inode_{};
   std::atomic<VolumeId> used_volume_ = VolumeId{};
   std::atomic<TimePoint> use_time_ = TimePoint::min();
 

@@ -62,6 +62,15 @@ Result<std::vector<InodeId>> visit_changes(const ReadContext& context, SnapshotI
   return inodes;
 }
 
+// The time of a snapshot that cannot be compared with a predecessor: finding its newest change
+// would read the whole volume. Nothing if the caller cannot enter it.
+Result<std::optional<int64_t>> find_day(ReadContext& context, const pb::Snapshot& snapshot) {
+  TRY_ASSIGN(const auto root,
+             CallerSnapshot(context, SnapshotId{snapshot.id()}).describe_inode(kRootInode));
+  if (root.rights == 0) return std::nullopt;
+  return snapshot.creation_time_ns() / kDayNs * kDayNs;
+}
+
 // Returns SnapshotComparison::change_time_ns, or kWouldBlock once `budget` inodes are examined.
 Result<std::optional<int64_t>> compare_snapshots(ReadContext& context, const pb::Snapshot& older,
                                                  const pb::Snapshot& newer, size_t& budget) {
@@ -77,8 +86,15 @@ Result<std::optional<int64_t>> compare_snapshots(ReadContext& context, const pb:
         [&](InodeId /*inode*/, int64_t time_ns) {
           comparison.change_time_ns = std::max(comparison.change_time_ns.value_or(0), time_ns);
         });
-    // The next attempt does not find the snapshot that has just been deleted.
-    if (!inodes && inodes.error().code == ErrorCode::kStale) return store::make_would_block_error();
+    if (!inodes && inodes.error().code == ErrorCode::kStale) {
+      const volume::Volume& volume = *context.view.copy->volume;
+      // If both exist, `older` precedes a loss of metadata, and no attempt can compare them.
+      if (volume.pin_snapshot(SnapshotId{older.id()}) &&
+          volume.pin_snapshot(SnapshotId{newer.id()})) {
+        return find_day(context, newer);
+      }
+      return store::make_would_block_error();  // The next attempt does not find the deleted one.
+    }
     TRY(inodes);
     comparison.is_complete = inodes->size() < budget;
     if (!inodes->empty()) comparison.last_inode = inodes->back();
@@ -87,14 +103,6 @@ Result<std::optional<int64_t>> compare_snapshots(ReadContext& context, const pb:
   }
   if (!comparison.is_complete) return store::make_would_block_error();
   return comparison.change_time_ns;
-}
-
-// Nothing if the caller cannot enter it. Finding its newest change would read the whole volume.
-Result<std::optional<int64_t>> find_oldest_time(ReadContext& context, const pb::Snapshot& oldest) {
-  TRY_ASSIGN(const auto root,
-             CallerSnapshot(context, SnapshotId{oldest.id()}).describe_inode(kRootInode));
-  if (root.rights == 0) return std::nullopt;
-  return oldest.creation_time_ns() / kDayNs * kDayNs;
 }
 
 }  // namespace
@@ -108,7 +116,7 @@ Result<> list_visible_snapshots(ReadContext& context, const pb::VolumeMetadata& 
     if (std::ranges::none_of(snapshot.labels(), is_user_label)) continue;
     TRY_ASSIGN(const std::optional<int64_t> change_time_ns,
                previous != nullptr ? compare_snapshots(context, *previous, snapshot, budget)
-                                   : find_oldest_time(context, snapshot));
+                                   : find_day(context, snapshot));
     previous = &snapshot;
     if (change_time_ns) {
       // Names must differ, also in Samba's format.
@@ -120,9 +128,9 @@ Result<> list_visible_snapshots(ReadContext& context, const pb::VolumeMetadata& 
       listed = snapshots.Add();
       listed->set_id(snapshot.id());
       listed->set_creation_time_ns(time_s * kSecondNs);
-      // No owner can choose a name with '@'.
-      listed->add_labels(
-          fmt::format("{}snapshot@{:%Y-%m-%dT%H%M%SZ}", kOwnerLabelPrefix, fmt::gmtime(time_s)));
+      // No owner can choose a name with '@'. The time passes to a later snapshot when this expires.
+      listed->add_labels(fmt::format("{}snapshot@{:%Y-%m-%dT%H%M%SZ}-{}", kOwnerLabelPrefix,
+                                     fmt::gmtime(time_s), snapshot.id()));
     }
     for (const std::string& label : snapshot.labels()) {
       if (listed != nullptr && (label == kBackupLabel || label.starts_with(kUserLabelPrefix)))
