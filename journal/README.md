@@ -215,6 +215,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of storage](independent-test-of-storage.md)
 - [The independent test of the operator features](independent-test-of-operator-features.md)
 - [The independent test of the commit path and of migrating connections](independent-test-of-commit-path.md)
+- [The independent test of the promises](independent-test-of-promises.md)
+  - Alternatives: [random-migrations](alternatives/random-migrations.patch)
 - [The independent test of write-behind](independent-test-of-write-behind.md)
 - [The independent test of delegated locks, extents and prefetch](independent-test-of-locks-and-prefetch.md)
 - [The independent test of shares, restores, job tokens and the gateway](independent-test-of-user-features.md)
