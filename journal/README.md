@@ -31,6 +31,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
   - Alternatives: [preemption-timer](alternatives/preemption-timer.patch), [loop-stall-variants](alternatives/loop-stall-variants.patch)
 - [Dividing the CPUs only while a heavy user competes with others](cpu-division.md)
   - Alternatives: [cpu-division-variants](alternatives/cpu-division-variants.patch)
+- [Where the slowest light calls wait in 0.7.0](overload-tails.md)
+  - Alternatives: [extra-loop-savings](alternatives/extra-loop-savings.patch), [fair-queue-variants](alternatives/fair-queue-variants.patch), [batched-release-notifications](alternatives/batched-release-notifications.patch), [single-repeated-search](alternatives/single-repeated-search.patch)
 - [Light commits beside heavy writers and standbys](commit-path.md)
   - Alternatives: [unspaced-syncs](alternatives/unspaced-syncs.patch)
 - [Storms of connections, and the full link of the main job](connection-storms.md)
