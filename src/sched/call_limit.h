@@ -17,10 +17,7 @@ class CallLimit {
   int get_max_call_count(TimePoint now) const { return static_cast<int>(compute_limit(now)); }
   // Negative if the user is over the limit.
   int count_free_calls(TimePoint now) const {
-    int count = get_max_call_count(now);
-    for (const Interval& interval : intervals_)
-      count -= interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
-    return count;
+    return get_max_call_count(now) - count_active_calls(now);
   }
 
   // Adds or removes calls that have begun at `start_time`.
@@ -34,11 +31,12 @@ class CallLimit {
   }
 
   void record_timeout(TimePoint now) { reduce_limit(compute_limit(now), now); }
-  // For a heavy user's timed-out call that was refused. A limit above the calls that the user has
-  // recently started would regrow faster than their refusals lower it, and so never apply.
+  // For a heavy user's timed-out call that was refused, and is no longer active. If the user starts
+  // few calls, a high limit regrows faster than their refusals lower it, and so never applies.
   void record_heavy_refusal(TimePoint now) {
-    const int started_count = intervals_[0].started_count + intervals_[1].started_count;
-    reduce_limit(std::min<double>(compute_limit(now), started_count), now);
+    if (intervals_[0].started_count + intervals_[1].started_count >= kMaxUserCallCount)
+      return record_timeout(now);
+    reduce_limit(std::min(compute_limit(now), 2.0 * (count_active_calls(now) + 1)), now);
   }
 
  private:
@@ -50,6 +48,13 @@ class CallLimit {
 
   static int64_t get_interval_number(TimePoint time) {
     return time.time_since_epoch() / kCallCountingInterval;
+  }
+
+  int count_active_calls(TimePoint now) const {
+    int count = 0;
+    for (const Interval& interval : intervals_)
+      count += interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
+    return count;
   }
 
   void reduce_limit(double limit, TimePoint now) {
