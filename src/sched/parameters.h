@@ -22,9 +22,10 @@ inline constexpr int kLightFlowCount = 256;
 
 // Minimum shares under contention.
 inline constexpr double kControlShare = 0.9;
-// Handshakes have the lower share while light calls wait over kTargetLoopDelay.
+// Handshakes have the lower share while light calls wait over kMaxWaitBesideHandshakes.
 inline constexpr double kMinHandshakeShare = 0.1;
 inline constexpr double kMaxHandshakeShare = 0.5;
+inline constexpr Duration kMaxWaitBesideHandshakes = 1ms;
 inline constexpr double kMaintenanceLoopShare = 0.1;
 inline constexpr double kMaintenanceLinkShare = 0.3;  // A night needs 25 MB/s of a gigabit link.
 

@@ -75,8 +75,9 @@ void Shard::add_connection(FileDescriptor socket, const ClientDigests& digests,
 
 // Each new client brings a backlog of light calls, so this also paces those.
 void Shard::update_handshake_share(Duration light_wait) {
-  get_handshake_flow().set_minimum_share(
-      light_wait > sched::kTargetLoopDelay ? sched::kMinHandshakeShare : sched::kMaxHandshakeShare);
+  get_handshake_flow().set_minimum_share(light_wait > sched::kMaxWaitBesideHandshakes
+                                             ? sched::kMinHandshakeShare
+                                             : sched::kMaxHandshakeShare);
 }
 
 void Shard::record_user_time(Account& account, Duration time, TimePoint input_time) {
