@@ -54,7 +54,8 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Cache misses, and a measurement that resolves 1%](cache-misses.md)
   - Alternatives: [interleaved-variants](alternatives/interleaved-variants.patch)
 - [What a returning client costs](handshake-cost.md)
-- [The server's own TLS handshake, and the capacity that it allows](server-handshake.md)
+- [The server's own TLS handshake, built and withdrawn, and the capacity beside 5ce6782](server-handshake.md)
+  - Alternatives: [own-tls-handshake](alternatives/own-tls-handshake.patch)
 - [The cost of a call after the correctness work](call-cost.md)
   - Alternatives: [openssl-records](alternatives/openssl-records.patch)
 - [Where a call's microseconds go](call-budget.md)
