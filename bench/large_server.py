@@ -27,6 +27,7 @@ LARGE_VOLUME = "scale.0"
 FILES_PER_DIRECTORY = 100
 METADATA_BYTES_PER_FILE = 50  # In one copy of the tables.
 MIB = 1 << 20
+PROBE_INTERVAL_S = 0.02
 
 
 @dataclass
@@ -135,6 +136,17 @@ class Benchmark(BenchCell):
             samples.append(self.take_sample())
         return samples
 
+    def time_bare_syncs(self, stop_event: threading.Event) -> list[list[str]]:
+        """The light user's appends without the server, as lines like those of the probe."""
+        lines = []
+        with open(self.directory / "bare_syncs", "wb", buffering=0) as file:
+            while not stop_event.wait(PROBE_INTERVAL_S):
+                start_ns = time.monotonic_ns()
+                file.write(bytes(64))
+                os.fdatasync(file.fileno())
+                lines.append(["sync", str(time.monotonic_ns() - start_ns)])
+        return lines
+
     @contextlib.contextmanager
     def observe_phase(self, has_light_user: bool) -> Iterator[None]:
         stop_event = threading.Event()
@@ -142,6 +154,7 @@ class Benchmark(BenchCell):
         with ThreadPoolExecutor() as pool, self.start_clients("probe", "light") as probe:
             calls = pool.submit(lambda: [line.split() for line in probe.stdout or ()])
             monitor = pool.submit(self.monitor_server, stop_event)
+            syncs = pool.submit(self.time_bare_syncs, stop_event)
             if not has_light_user:
                 probe.terminate()
             try:
@@ -154,7 +167,8 @@ class Benchmark(BenchCell):
             if probe.returncode != 0:
                 raise RuntimeError(f"the light user exited with {probe.returncode}")
             print(f"  light user: {format_latencies(lines, 'read')}; "
-                  f"{format_latencies(lines, 'write')}")
+                  f"{format_latencies(lines, 'write')}; "
+                  f"bare {format_latencies(syncs.result(), 'sync')}")
         self.print_resources(samples, self.get_directory_count() - first_count)
 
     def print_resources(self, samples: list[Sample], added_directory_count: int) -> None:
