@@ -67,6 +67,6 @@ The rest are single runs on a busy machine, with 50,000 files in 2,000 directori
 | `file versions` of a file; of a directory, with those 25 snapshots | 0.07 s; 0.3 s |
 | `file restore` of the whole tree, with 8 directories at a time; with 32 | 20 s; 10 s, under another load. `file put` takes 2 to 3 s |
 
-So each snapshot adds a round of about 25 ms to a move. Rebuilding a standby sends the same rounds, which was not measured.
+So each snapshot adds a round of about 25 ms to a move. [Later runs](transfer-cost.md#a-second-round) on CPUs of their own found 2 to 7 ms, and measured a standby's fill too.
 
 The fault tests of standbys, moves, repairs and imports were also run once with an interval of 1 s as the default. The only failures were comparisons of snapshot lists.

@@ -60,3 +60,46 @@ Sending all versions in one pass in key order would remove that, but needs a new
 Three tests of stuck disks failed without it (`alternatives/uncached-received-nodes.patch`). A standby's first commit after its fill then reads the disk, and a server detects a
 stuck disk only by a waiting write. So the standby was evicted, but its disk was not reported or avoided. The figures above were measured before this revert.
 Detecting reads that hang would allow the change again.
+
+## A second round
+
+Hourly snapshots gave every volume a history, so every move and rebuild now pays for it. The volume has 1 million files of 48 bytes on the shared disk, and 16 snapshots, between which 5,000 random files
+were replaced. Both servers had 14 CPUs to themselves, at a load average of 17 to 55 on the others. Log lines in the source gave this timeline, with the first change below already made:
+
+| Part of a move | Time, s |
+|---|--:|
+| Measuring what the snapshots retain | 1.6 |
+| The oldest snapshot, which is 168 MB of stream | 6.7, against 5.7 for a volume without snapshots |
+| 16 differences of 1.2 MB | 4.3 |
+
+In a difference, the source's thread was busy for 110 ms and the target's for 95, and they hardly overlapped. A standby's fill also measured each difference before it pulled it, so it made every lookup twice.
+
+| Change | Measured alone | Before | After |
+|---|---|---|---|
+| Each thread keeps its RocksDB iterator until the tables change | CPU time for reading the 16 differences in one thread, s, in two alternating pairs of runs with two passes each | 5.8, 4.6, 7.0, 6.3 | 3.9, 4.2, 4.5, 5.0 |
+| A move measures every 17th change, if those average under 8 KiB | CPU time for measuring, s, likewise. The result changed by 0.05% | 3.3, 2.2, 3.6, 2.0 | 0.54, 0.48, 0.35, 0.29 |
+| So does the measurement of a difference | A standby's fill, s, three pairs | 14.2, 10.2, 11.2 | 9.2, 9.2, 10.2 |
+| Reading ahead at least 12 or 24 keys, not 4, so that one seek finds a directory and its leaves. **Rejected** | As in the first row | 3.9 to 5.0 | 4.9 to 5.8; 5.5 to 6.3 |
+
+A change has at most a page of 256 KiB, so a sample misses little. Larger changes are counted exactly, since their lookups are cheap beside their data.
+
+| Whole transfers, s | 0.7.0 | Now |
+|---|---|---|
+| Move with 16 snapshots, five alternating pairs | 10.9, 14.1, 14.7, 10.8, 11.0 | 9.8, 11.0, 11.0, 9.0, 9.6 |
+| Its CPU time on the source | 15.5 to 20.9 | 8.0 to 11.3 |
+| Move without snapshots, beside the last two pairs | 3.6, 5.0 | 5.1, 4.5 |
+| Fill without snapshots; with them | | 4.7, 4.2; 9.7, 9.2 |
+| Move of 100 files without snapshots; with 25 | 0.05, 0.06; 0.11, 0.11 | 0.06, 0.06; 0.11, 0.10 |
+| The same with 50,000 files, and 20 changes for each snapshot | 0.23, 0.28; 0.38, 0.40 | 0.30, 0.26; 0.40, 0.44 |
+
+**The target of 1.5 times the plain fill is missed:** the last two moves took 2.1 times as long. A move takes as long as a fill of the same snapshots.
+
+I expected a fixed cost of 25 ms for each snapshot, and looked for a timer or a sync. There is none: a round costs 2 ms, and the earlier figure was from a busy machine. The rest follows the changes,
+at about 50 µs for each replaced file, which is the time of 25 KB at 500 MB/s. So the factor is large only where files are tiny.
+
+Not built:
+
+- **All versions in one pass, in key order.** It removes the lookups at both ends. But the receiver would write old versions, shared extents and the change index itself, past the code that maintains
+  them now, and both the move and the fill would need a second protocol for older servers. By a count of keys, the snapshots would still add about half.
+- **Reading the next difference while the target stores this one.** By the timeline, that saves up to 2 s. The source would have to guess the next request, and keep its pins on a timer.
+- **An estimate for a standby's oldest snapshot.** Usage is recorded only for the current contents, so the fill still scans that snapshot's nodes once to measure it.
