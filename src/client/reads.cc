@@ -289,6 +289,7 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
   // In an immutable view, this renews the lease, and a lookup returns its directory.
   read.header.set_requests_callback(client.has_cache());
   read.header.set_requires_callback(options.requires_callback);
+  View reported_view;  // By read.call.server_with_release.
   while (true) {
     CO_TRY(check_incarnation(volume, view.incarnation));
     ReadOrigin origin{.view = volume.view};
@@ -300,11 +301,19 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
     const auto call_volume = view.kind == pb::VIEW_KIND_RELEASE ? call_replicas : call_primary;
     Result<Attempt> attempt = co_await call_volume(client, volume, read.call, options);
 
-    if (follows_releases && client.has_cache() && !attempt &&
-        attempt.error().code == ErrorCode::kReleaseMissing && origin.view == volume.view) {
-      CO_TRY(co_await await_current_release(client, volume, options));
-      read.call.server_with_release = volume.callback_server;
-      continue;
+    if (follows_releases && client.has_cache() && !attempt && origin.view == volume.view) {
+      const bool is_stale =
+          attempt.error().code == ErrorCode::kStale && read.call.server_with_release != nullptr;
+      if (is_stale || attempt.error().code == ErrorCode::kReleaseMissing) {
+        // The read can have waited long enough for its server to drop the release. So an inode is
+        // stale only if that server has reported the release both before and after its answer.
+        CO_TRY(co_await await_current_release(client, volume, options));
+        const bool is_same_report =
+            read.call.server_with_release == volume.callback_server && reported_view == volume.view;
+        read.call.server_with_release = volume.callback_server;
+        reported_view = volume.view;
+        if (!is_stale || !is_same_report) continue;
+      }
     }
     if (origin.view.incarnation != volume.view.incarnation) continue;
     const pb::ReadReplyHeader& header = read.get_reply_header(read.call.reply);

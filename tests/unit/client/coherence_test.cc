@@ -206,15 +206,33 @@ TEST_F(CoherenceTest, SwitchesReleaseWhenOnlyASilentCopyRetainsTheCurrentOne) {
   EXPECT_EQ(get_value(wait_for_result(status)).view.number, 9U);
 }
 
-TEST_F(CoherenceTest, InodeIsStaleOnlyAfterItsServerHasReportedTheRelease) {
+TEST_F(CoherenceTest, InodeIsStaleOnlyBetweenTwoReportsOfTheRelease) {
   fetch_first_release();
   const auto status = start_operation(client_->get_status(kReadOnly, kOtherFile));
   for (int index = 0; index < 3; ++index)
     receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  send_release(1);
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
   ASSERT_FALSE(status->has_value());
   send_release(1);
-  while (!status->has_value()) receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
   EXPECT_EQ(get_error_code(wait_for_result(status)), ErrorCode::kStale);
+}
+
+TEST_F(CoherenceTest, SwitchesReleaseThatItsServerHasDroppedSinceItsReport) {
+  fetch_first_release();
+  observer_.done.set_value();
+  const auto status = start_operation(client_->get_status(kReadOnly, kOtherFile));
+  for (int index = 0; index < 3; ++index)
+    receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  send_release(1);
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  ASSERT_FALSE(status->has_value());
+  send_release(9);
+  auto changes = receive_call<pb::ListChanges>();
+  changes.reply.set_is_complete(true);
+  changes.send_reply();
+  send_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_EQ(get_value(wait_for_result(status)).view.number, 9U);
 }
 
 TEST_F(CoherenceTest, OpenFileWaitsForTheOnlyCopyThatRetainsItsRelease) {
