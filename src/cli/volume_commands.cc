@@ -6,6 +6,7 @@
 #include "auth/identity.h"
 #include "base/quota.h"
 #include "base/repeated_field.h"
+#include "cli/backlog_recall.h"
 #include "cli/bulk_outcome.h"
 #include "cli/name_change.h"
 #include "cli/standby_calls.h"
@@ -238,6 +239,7 @@ class ReleaseVolume : public VolumeCommand {
     pb::StartJob::Request request;
     set_request_volume(request, volume);
     request.set_kind(pb::JOB_KIND_RELEASE);
+    CO_TRY(co_await recall_backlog_before_release(context, volume));
     CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
     const auto& servers = completion.sealed_servers();
     co_return Json{{"release", completion.release()},

@@ -5,10 +5,12 @@ before a release. Without it, the upgrade is from a copy of this build. The wire
 must match, so 0.1.0 does not qualify; tests/compatibility opens its stored data.
 """
 
+import contextlib
 import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -19,6 +21,7 @@ from support.cell import BIN_DIRECTORY, wait_until
 from support.load_process import write_workload
 from support.mount import try_lock
 from support.volumes import get_tree, write_continuously
+from support.write_behind import hold_backlog
 
 PREVIOUS_BIN_DIRECTORY = Path(os.environ.get("CELLFS_PREVIOUS_BIN_DIRECTORY", BIN_DIRECTORY))
 
@@ -83,3 +86,19 @@ def test_upgrade_loses_nothing(bin_directory, start_cell, start_mount, start_loa
     assert cell.read_file(f"{volume}:/log") == "".join(nodes).encode()
     assert get_tree(cell, f"{volume}:/load", tmp_path / "tree") == written_files
     assert not any(load.wait_for_result()["violations"].values())
+
+
+def test_new_command_releases_a_backlog_on_a_previous_server(bin_directory, client_network,
+                                                             start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", volume, "file-1")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume, "--write-behind")
+    install_programs(BIN_DIRECTORY, bin_directory)
+    with hold_backlog(mount, client_network.drop_packets) as (directory_name, _):
+        command = cell.start_command("volume", "release", volume)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(1)
+    assert command.wait() == 0
+    assert cell.read_file(f"{volume}.readonly:/{directory_name}/link").startswith(b"second version")
