@@ -196,7 +196,11 @@ Result<pb::StoreCheckpoint> TableSet::read_checkpoint() {
 }
 
 Result<> TableSet::refresh_mirror() {
-  scanner_->discard_iterators();  // They keep the input of compactions on the disk.
+  {
+    // A restore must not close the database while its iterators are being destroyed.
+    const std::shared_lock lock(mutex_);
+    scanner_->discard_iterators();  // They keep the input of compactions on the disk.
+  }
   return generation_ == 0 ? Result<>() : force_mirror_update();
 }
 
