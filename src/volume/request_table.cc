@@ -107,6 +107,7 @@ void RequestTable::erase_records(StorageId volume, store::Batch& batch) {
         return is_erased;
       });
       if (session.user_record_count != nullptr) *session.user_record_count -= erased_count;
+      shard.sessions_by_volume.erase({volume, id});
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "volume/request_table.h"
 
+#include <malloc.h>
+
 #include "support/testing.h"
 
 namespace cellfs::volume {
@@ -57,6 +59,26 @@ TEST_F(RequestLimitTest, ExpiredSessionsNoLongerCount) {
   EXPECT_OK(execute_request({SessionId{3}, 1, 0, kUser}));
   EXPECT_OK(execute_request({SessionId{3}, 2, 0, kUser}));
   EXPECT_EQ(get_error_code(execute_request({SessionId{3}, 3, 0, kUser})), ErrorCode::kBusy);
+}
+
+TEST(RequestTableTest, LiveSessionRetainsNoMemoryForRemovedVolumes) {
+  constexpr uint64_t kVolumeCount = 20'000;
+  RequestTable table;
+  const size_t initial_heap_bytes = mallinfo2().uordblks;
+  for (uint64_t number = 1; number <= kVolumeCount; ++number) {
+    store::Batch batch;
+    pb::ExecutedRequest record;
+    record.set_session_id(1);
+    record.set_sequence(number);
+    record.set_watermark(number);
+    record.set_storage_id(number);
+    table.add_record(std::move(record), batch);
+    table.erase_records(static_cast<StorageId>(number - 1), batch);
+  }
+  store::Batch batch;
+  table.erase_idle_sessions(Clock::now() - 1h, batch);
+  EXPECT_LT(mallinfo2().uordblks, initial_heap_bytes + kVolumeCount * sizeof(StorageId));
+  EXPECT_EQ(table.list_records(static_cast<StorageId>(kVolumeCount)).size(), 1U);
 }
 
 }  // namespace
