@@ -230,6 +230,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The independent test of shares, restores, job tokens and the gateway](independent-test-of-user-features.md)
 - [The independent test of the manual](independent-test-of-the-manual.md)
 - [The independent test of the access fixes](independent-test-of-access-fixes.md)
+- [The independent review of 0.8.0](independent-review-of-0.8.0.md)
 
 ## Bugs
 
