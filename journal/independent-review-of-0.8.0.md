@@ -1,6 +1,6 @@
 # The independent review of 0.8.0
 
-A model that wrote none of the code read 14 late commits at 54870c63, and looked for an order of events that loses data, answers wrongly or hangs.
+A model that wrote none of the code read 15 late commits, and looked for an order of events that loses data, answers wrongly or hangs.
 It ran only what it suspected. A verdict in the second table comes from reading alone.
 
 ## Found and fixed
@@ -25,3 +25,4 @@ It ran only what it suspected. A verdict in the second table comes from reading 
 | 947c5f6d | The probe waits for a page that the caller has locked | It uses the existing probe and its wait, and the reply is not cached |
 | 25250332, bdfd69c4 | A cancellation undoes a handoff, or a permit leaks | The planner only requests the cancellation. A permit returns to the target that it was counted for |
 | 56ef3fb2, 2636c138, 40162352 | The limit reaches zero | It is at least 1 and regrows with time. An old interval's count can only select the milder reduction |
+| 1496c632 | The confirmation of a stale inode never ends, or is too old | It ends once one server gives two reports in a row, or at the deadline. It can join a check that began before the stale answer, but a wrong `ESTALE` then needs that report and the callback's break both to be delayed while the server drops the release |
