@@ -50,7 +50,7 @@ All rounds ran on one 32-CPU machine with other work, at a rate scale of 0.1 to 
 
 The rounds of 6d7d5363 include 653,261 changes under write-behind, of which 230,385 were local, with 2,584 views and 124 killed mounts. They had 108,290 increments, of which 36,229 were under a delegated lock,
 31,343 SQLite commits, 242 power losses and 10 erased disks. The two `cpu_division` rounds with the patch had 106,599 migrations. The rounds in which the scenarios were developed are not counted.
-Three more rounds failed through the tester's mistakes: one killed a daemon twice, and is counted above; two had their directory deleted while they ran, and are not. No round reported `invalid_round`. The frozen code ran 26 of the 34 scenarios.
+Three more rounds failed through the tester's mistakes: one killed a daemon twice, and is counted above; two had their directory deleted while they ran, and are not. No round reported `invalid_round`. The frozen code ran 26 of the 37 scenarios.
 
 **Overload.** On 14 reserved CPUs at rate scale 0.6, `hardest_case` and `retry_storm` had a slowest busy reply of 67 ms and a slowest control reply of 20 ms. On the shared CPUs at 0.15, those were 144 and 10 ms.
 Of two rounds of `hardest_case` on the frozen code, seed 810032 **missed the limit with 207 ms.** It ran at nice 10 beside the whole test suite, at a load average near 70.
