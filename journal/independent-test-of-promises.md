@@ -24,11 +24,11 @@ The tester also wrote the four fixes below, so those have had no independent rea
 | [`lseek` on an appending descriptor returned a former size](bugs/appender-seeks-to-former-end.md) | `lost_callbacks` 710007 | Fixed |
 | [A move to a lost server delayed the rebuild by a minute](bugs/move-to-lost-server-delays-rebuild.md) | `rebuilds` 1102 | Fixed |
 | A volume stayed offline after a power loss during its promotion. The known issue had named only a promotion that waits for a majority. After `accept-loss`, the first round's checks found nothing lost | `leases_with_standbys` 740004, `standby_mixed` 760024, `zone_outages` 800023 | Fixed by the standbys' owner for a handover of under 2 s. [Open](../docs/known-issues.md#volumes-that-need-an-operator) for a failover |
-| One read of a release got `ESTALE` for an existing file | `zone_outages` 790017 | [Open](../docs/known-issues.md#wrong-errors) |
+| One read of a release got `ESTALE` for an existing file | `zone_outages` 790017 | [Fixed](bugs/stale-inode-after-long-wait.md) after the last round, for the inferred cause |
 
 Unlike in earlier tests, random faults found most of these. Two needed the new scenarios.
 
-**The `ESTALE` is not reproduced.** The read began as one zone's isolation ended, while the other zone had no power, and a release was due each second. Four repeats of the seed with five times the load and no actors did not show it.
+**The campaign did not reproduce the `ESTALE`;** a unit test later did. The read began as one zone's isolation ended, while the other zone had no power, and a release was due each second. Four repeats of the seed with five times the load and no actors did not show it.
 By elimination, we infer `server_with_release` in `send_read`. It makes one server's `kStale` final, because that server has just reported the release. But it stays set if the volume then switches to another release, and through a wait of any length.
 By then the server may have skipped or dropped that release.
 
