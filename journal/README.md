@@ -156,6 +156,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [One planner on the sync site](planner.md)
   - Alternatives: [planner-reads-entries](alternatives/planner-reads-entries.patch), [return-after-failover](alternatives/return-after-failover.patch)
 - [Losing servers and a machine room under load](room-failure.md)
+- [The main job and a zone's power cut, between machines](zones-and-tunnels.md)
 - [The pauses of planned changes, and rebuilds beside slow servers](pauses-and-rebuilds.md)
 - [A reboot during a handover](reboot-during-handover.md)
   - Alternatives: [final-position](alternatives/final-position.patch)
