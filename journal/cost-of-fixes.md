@@ -79,7 +79,7 @@ and remote appends beside frequent truncations fell from about 5,100 to 450 in 2
 No operation failed. The mount is about as fast as before, but under overload the others' p99 for mutations is two to five times as long.
 That happened after a371dc2, and was not bisected. The 239 ms were a heavy user's.
 
-| `morning_peak_small`, as in [Scaling](../docs/internals/scaling.md#a-small-cell) | 660f271 | 3af123f |
+| `morning_peak_small`, as in [Scaling](earlier-scaling-runs.md#a-small-cell) | 660f271 | 3af123f |
 |---|---|---|
 | Failed operations of ordinary users, of 590,600 | 0, 0, 0 | 0, 0, 0 |
 | Slowest busy reply, ms | None, none, 220 | None, 67, 96 |
