@@ -69,7 +69,26 @@ reproduces the quiet one's spikes only at 4,000 a second. There, in two alternat
 
 The first two seconds still have 61 to 135 ms, since nobody has earned savings by then. The risk is that users who arrive during an overload also get the savings,
 and stay light for 20 ms each. In `mass_start`, connected users' reads had 17 and 8 with them, and 4.5 and 8 without (shared).
-**It has not run on the quiet machine, nor with `campus_night` or `night_capacity`.** Those runs and `mass_start` should decide.
+
+We then ran 54870c63 without and with the patch on the quiet machine, in three alternating pairs of `bench/testbed_table.py` on `loopback`.
+The rule, set beforehand, was to adopt it only if the ordinary users of `many_heavy_users` clearly gained and the connected users' reads in `mass_start` did not lose beyond the spread.
+
+| p99, or rate | Without | With the savings |
+|---|---|---|
+| `many_heavy_users`, ordinary users' reads | 2,753 *, 4.3, 3.5 | 6,226 *, 4.5, 2.9 |
+| The same, their mutations | 246 *, 70, 83 | 1,262 *, 28, 11 |
+| The same, `steady` | 229 *, 85, 103 | 1,163 *, 41, 11 |
+| The same, mutations of `interactive` | 12.8 *, 9.5, 8.7 | 14.8 *, 10.4, 7.7 |
+| `mass_start`, connected users' reads | 31 *, 63, 8.4 | 15 *, 250, 13 |
+| The same, their mutations | 2,785 *, 4,522, 3,244 | 3,703 *, 4,456, 4,194 |
+| The same, heavy user's completions, 1000/s | 6.9 *, 11.1, 51.8 | 8.4 *, 11.8, 11.3 |
+| The vCPUs' wait for the host, s | 208 *, 20, 3 | 195 *, 17, 9 |
+
+**We did not adopt it.** `steady` gains in both undisturbed pairs, but the reads in `mass_start` lose in both, once by far more than the spread without the patch.
+Two pairs do not prove that loss: the medians of all three runs favor the patch. It has not run with `campus_night` or `night_capacity`.
+
+Without the patch, `steady` had 85 and 103 here, against 20 to 37 with the gate's order in the series above. So that order has not fixed `steady`.
+In the disturbed pair, the mounts' p99 in `many_heavy_users` was 6.3 s without the patch and 9.0 s with it. We did not trace that.
 
 ## What failed
 
