@@ -72,6 +72,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
   - Alternatives: [adaptive-retry-delay](alternatives/adaptive-retry-delay.patch)
 - [The morning peak, isolation and faults on separate machines](separate-machines.md). **Extended** by [morning-peak](morning-peak.md)
 - [Earlier runs of a small cell, and of power cuts between machines](earlier-scaling-runs.md)
+- [What 0.8.0 left out, and where to continue](state-of-0.8.0.md)
 - [The morning peak's remaining causes](morning-peak.md)
 - [Restarts under load](restarts.md). **Extended** by [check-in](check-in.md)
   - Alternatives: [enforced-handshake-share](alternatives/enforced-handshake-share.patch), [restart-handshake-share](alternatives/restart-handshake-share.patch)
