@@ -11,9 +11,21 @@
 
 The second is the next thing to try. Its cost probably comes from users who arrive during an overload and get savings that they have not earned.
 
+## A regression in `many_heavy_users`
+
+Five alternating runs on a quiet EPYC, whose vCPUs waited under 2 s in each. Figures are the p99 of mutations in ms.
+
+| | All ordinary users | Their worst second | The four real mounts |
+|---|---|---|---|
+| 0.7.0 | 23, 21, 38, 45, 36 | 98, 75, 135, 135, 89 | **266**, 11, 13, 15, **496** |
+| 0.8.0 | **103, 76, 78, 34, 92** | 328, 205, 221, 199, 295 | 13, 10, 10, 15, 9 |
+
+So the p99 has doubled, and the mounts' spikes are gone. We infer that the gate's order by usage causes both, since it favors the lightest users over those who need most of a share.
+The new call limit is the other candidate, and we did not separate them. We had kept that order on a series of three, with 25, 16 and 16 against 17, 17 and 18, although its worst seconds already pointed this way.
+The larger savings were measured on top of that order, and undid the loss in two quiet runs.
+
 ## Doubts
 
-- **The gate's order by usage may have made `many_heavy_users` worse.** Five later runs had 46 to 205 ms, against 21 to 114 in earlier series without it. Its own alternating series had 25, 16, 16 against 17, 17, 18. We kept it on that series alone.
 - **`night_capacity` is no higher than with 5ce6782.** On a Xeon, 0.8.0 met 20 ms at 82,500 a second and 5ce6782 did not, but 5ce6782 was better at 90,000 and 97,500. Each is one run.
 - The new call limit was suspected of halving the heavy user's rate with standbys. That user completed 41,000 to 45,000 calls a second, against 26,000 and 32,000 in single runs of 0.7.0, which did not alternate with them.
 
